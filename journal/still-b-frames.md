@@ -9,7 +9,7 @@ They must be decoded when the gap starts, and H.264 outputs every frame that it 
 | Keep the whole run in one segment, with its true PTS | Was used where the gap ended before the video timed out. After a gap of 6.7 s, hls.js lost 4 s of video in two cases of three; in the third, Shaka lost 1.6 s and the native player stopped. |
 | Repeat the picture before the run | Was used above 60 s. It showed picture 275 for 278. |
 | Keep the true PTS of a lookahead frame, but not its run together | A job would have to encode frames of an earlier segment. Not built. |
-| Give each lookahead frame 1 ms at the end of its segment, and show a generated copy at its true PTS | Chosen for every gap of over 4 s: `segmenter/lookahead.go`. |
+| Give each lookahead frame 1 ms at the end of its segment, and show a generated copy at its true PTS | Chosen for every gap of over 4 s, and for [shorter ones that add up](bugs/short-stills-in-b-frames.md): `segmenter/lookahead.go`. |
 
 A copy is a P slice of skipped macroblocks, like a repeated picture. It precedes the first frame that is presented after it: any earlier, a decoder with a reorder depth of 1 would output the original too soon, and drop a B-frame.
 

@@ -61,7 +61,7 @@ func listOriginalFrames(t testing.TB, data []byte) []media.Sample {
 	}
 	pictures, hashes := decodeTimedPictures(t, data), hashPictures(t, data)
 	for index, picture := range pictures[:len(pictures)-1] {
-		if next := pictures[index+1]; hashes[index] == hashes[index+1] && next.pts-picture.pts > 3*second {
+		if next := pictures[index+1]; hashes[index] == hashes[index+1] && next.pts-picture.pts > 9*second/10 {
 			if position := slices.IndexFunc(originals, func(frame media.Sample) bool { return frame.PTS == picture.pts }); position >= 0 {
 				originals[position].PTS = next.pts
 			}
@@ -115,19 +115,21 @@ func TestStillScreenInsideARunOfBFramesShowsItsOwnPicture(t *testing.T) {
 		seconds int
 		options string
 	}{
-		"first B-frame":        {seconds: 17, options: "-bf 3" + omitVideo(2.15, 15)},
-		"reference B-frame":    {seconds: 17, options: "-bf 3" + omitVideo(2.25, 15)},
-		"last B-frame":         {seconds: 17, options: "-bf 3" + omitVideo(2.35, 15)},
-		"one B-frame":          {seconds: 17, options: "-bf 1" + omitVideo(2.15, 15)},
-		"no pyramid":           {seconds: 17, options: "-bf 3 -b-pyramid none" + omitVideo(2.25, 15)},
-		"seven B-frames":       {seconds: 17, options: "-bf 7" + omitVideo(2.65, 15)},
-		"short, first B-frame": {seconds: 11, options: "-bf 3" + omitVideo(2.15, 9)},
-		"short, reference":     {seconds: 11, options: "-bf 3" + omitVideo(2.25, 7)},
-		"short, last B-frame":  {seconds: 11, options: "-bf 3" + omitVideo(2.35, 6.5)},
-		"two short in one run": {seconds: 16, options: "-bf 3 -vf select=not(between(t\\,2.15\\,8)+between(t\\,8.15\\,14))"},
-		"two in one run":       {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.15\\,14)+between(t\\,14.15\\,27))"},
-		"then its lookahead":   {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.35\\,14)+between(t\\,14.15\\,27))"},
-		"at the stream's end":  {seconds: 17, options: "-bf 3 -vf select=lt(t\\,2.35)+between(t\\,16.85\\,17)"},
+		"first B-frame":                {seconds: 17, options: "-bf 3" + omitVideo(2.15, 15)},
+		"reference B-frame":            {seconds: 17, options: "-bf 3" + omitVideo(2.25, 15)},
+		"last B-frame":                 {seconds: 17, options: "-bf 3" + omitVideo(2.35, 15)},
+		"one B-frame":                  {seconds: 17, options: "-bf 1" + omitVideo(2.15, 15)},
+		"no pyramid":                   {seconds: 17, options: "-bf 3 -b-pyramid none" + omitVideo(2.25, 15)},
+		"seven B-frames":               {seconds: 17, options: "-bf 7" + omitVideo(2.65, 15)},
+		"short, first B-frame":         {seconds: 11, options: "-bf 3" + omitVideo(2.15, 9)},
+		"short, reference":             {seconds: 11, options: "-bf 3" + omitVideo(2.25, 7)},
+		"short, last B-frame":          {seconds: 11, options: "-bf 3" + omitVideo(2.35, 6.5)},
+		"two short in one run":         {seconds: 16, options: "-bf 3 -vf select=not(between(t\\,2.15\\,8)+between(t\\,8.15\\,14))"},
+		"four of 3 s":                  {seconds: 16, options: "-bf 3 -vf select=not(between(t\\,2.05\\,14)*gt(mod(t-1.95\\,3)\\,0.1))"},
+		"three of 2 s, seven B-frames": {seconds: 11, options: "-bf 7 -vf select=not(between(t\\,2.25\\,8.2)*gt(mod(t-2.15\\,2)\\,0.1))"},
+		"two in one run":               {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.15\\,14)+between(t\\,14.15\\,27))"},
+		"then its lookahead":           {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.35\\,14)+between(t\\,14.15\\,27))"},
+		"at the stream's end":          {seconds: 17, options: "-bf 3 -vf select=lt(t\\,2.35)+between(t\\,16.85\\,17)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

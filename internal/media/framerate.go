@@ -15,16 +15,21 @@ const (
 
 var standardFrameRates = []float64{10, 12, 15, 20, 23.976, 24, 25, 29.97, 30, 48, 50, 59.94, 60, 90, 100, 119.88, 120, 144, 240}
 
-// EstimateFrameRate returns the nominal frame rate, at most MaxFrameRate, or 0 if the frames span no time.
+// EstimateFrameRate returns the nominal frame rate, at most MaxFrameRate, or 0 if the frames span too little time.
 // That is the rate of the usual step, if it is a standard one of which few frames were dropped. Otherwise
 // the timestamps are uneven, and it is the mean rate between pauses.
 func EstimateFrameRate(frames []Sample) float64 {
 	const minPauseTicks, minKeptShare, maxKeptShare = TicksPerSecond / 4, 0.7, 1.02
+	const maxRunLength = 17 // 16 B-frames and the frame that is presented after them.
 	steps := make([]int64, 0, len(frames))
 	for index := 1; index < len(frames); index++ {
 		if step := frames[index].DTS - frames[index-1].DTS; step > 0 {
 			steps = append(steps, step)
 		}
+	}
+	// No later step compensates for the last ones if they are that short, as those of a segment's lookahead frames are.
+	for minCount := max(0, len(steps)-maxRunLength); len(steps) > minCount && steps[len(steps)-1] < TicksPerSecond/MaxFrameRate/2; {
+		steps = steps[:len(steps)-1]
 	}
 	if len(steps) == 0 {
 		return 0

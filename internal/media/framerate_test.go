@@ -14,6 +14,7 @@ func TestFrameRateOfUnevenTimestamps(t *testing.T) {
 		"pairs":                func(index int64) int64 { return index/2*2*frameTicks + index%2*90 },
 		"steps of 1 and 3":     func(index int64) int64 { return index/2*2*frameTicks + index%2*frameTicks/2 },
 		"every fifth dropped":  func(index int64) int64 { return (index + index/4) * frameTicks },
+		"lookahead frames":     func(index int64) int64 { return min(index, 113)*frameTicks + max(0, index-113)*90 },
 		"pause":                func(index int64) int64 { return (index + index/100*60) * frameTicks },
 	} {
 		frames := make([]Sample, 121)

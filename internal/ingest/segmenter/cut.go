@@ -56,24 +56,28 @@ func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
 			s.video.frames, s.mappedCount = slices.Delete(s.video.frames, s.plannedCount, s.plannedCount+1), s.mappedCount-1
 			continue
 		}
-		if frame.PTS-now > maxCommonGap && !isFinal && s.mappedCount-s.plannedCount <= maxRunLength {
-			return
-		}
-		if frame.PTS-now > maxFinalDelay && (!isFinal || frame.PTS > s.audio.end+maxFrameGap) {
+		isUnconfirmed := frame.PTS-now > maxCommonGap && !isFinal && s.mappedCount-s.plannedCount <= maxRunLength
+		if !isUnconfirmed && frame.PTS-now > maxFinalDelay && (!isFinal || frame.PTS > s.audio.end+maxFrameGap) {
 			frame.PTS = frame.DTS + s.clock.keyframeDelay // The order of presentation is restored later.
 		}
-		if stillPTS, exists := s.findStillPTS(heldCount); exists {
+		// A still screen that the DTS have confirmed does not wait for the rest of its run.
+		if stillPTS, exists := s.findStillPTS(heldCount); exists && (!isUnconfirmed || now-stillPTS > maxCommonGap) {
 			if count, _ := s.findStillRun(stillPTS); count > 0 {
 				s.planStillRun(count, stillPTS)
 				continue
 			}
 		}
-		s.still.delayFrame(frame)
+		if !isUnconfirmed {
+			s.still.delayFrame(frame)
+		}
 		if open := s.getOpenFrames(); len(open) > 0 {
 			last := open[len(open)-1]
 			if (last.isRepeated || frame.DTS-last.DTS >= s.getMaxStep()) && !continuesRun(open, *frame) {
 				s.repeatPictureUntil(frame.DTS)
 			}
+		}
+		if isUnconfirmed { // Its DTS is confirmed, so the picture was repeated up to it.
+			return
 		}
 		s.plannedCount++
 		open := s.getOpenFrames()

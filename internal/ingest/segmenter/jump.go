@@ -1,6 +1,8 @@
 package segmenter
 
 import (
+	"slices"
+
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -33,6 +35,8 @@ func (s *Segmenter) mapVideo(isFinal bool) error {
 		}
 		if step := frame.DTS - s.clock.getTime(); step > maxFrameGap {
 			s.keyframeTime, s.output.gaps.HasVideoPause = s.keyframeTime+step-s.clock.frameTicks, true
+		} else if step > minGapTicks && s.isDecoding {
+			s.shortPauseTicks += step - s.clock.frameTicks
 		}
 		s.clock.advance(frame, shift)
 		if err := s.checkKeyframeInterval(frame.picture); err != nil {
@@ -163,6 +167,9 @@ func (s *Segmenter) moveEarlierFrames(frame *queuedFrame, dts, shift int64) {
 	}
 	isPause := frame.DTS-s.clock.getTime() > maxFrameGap
 	s.hasLongLoss = s.hasLongLoss || isPause && !isInEncoderInput
+	// Shorter gaps in succession add up to a pause.
+	isPause = isPause || frame.DTS-s.clock.getTime() > maxCommonGap && (len(s.lookahead) > 0 ||
+		slices.ContainsFunc(earlier, func(other queuedFrame) bool { return other.isRepeated || other.PTS-other.DTS > maxFrameGap }))
 	// A pause must precede the frames that are presented after it, or the repeated picture could not.
 	for index := len(earlier) - 1; isPause && index >= 0 && earlier[index].PTS >= frame.DTS-maxJitter; index-- {
 		earlier[index].DTS = max(earlier[index].DTS, frame.DTS-int64(len(earlier)-index)*s.clock.frameTicks)

@@ -22,6 +22,12 @@ func countPacedFrames(frames []queuedFrame) int {
 	return len(frames)
 }
 
+// needsLookahead reports whether the picture at stillPTS is a still screen that ends its segment. nextPTS is that of the
+// next picture, and endPTS the highest of their run of B-frames, which several shorter still screens can also prolong.
+func needsLookahead(stillPTS, nextPTS, endPTS int64) bool {
+	return nextPTS-stillPTS > maxCommonGap && endPTS-stillPTS > maxFrameGap
+}
+
 // findStillPTS returns the PTS at which a still screen starts between the next unplanned frame and the later ones that
 // are presented before it. It ignores the last heldCount frames.
 func (s *Segmenter) findStillPTS(heldCount int) (stillPTS int64, exists bool) {
@@ -31,7 +37,7 @@ func (s *Segmenter) findStillPTS(heldCount int) (stillPTS int64, exists bool) {
 	}
 	presented := slices.SortedFunc(slices.Values(frames), comparePTS)
 	for index, frame := range presented[1:] {
-		if frame.PTS <= frames[0].PTS && frame.PTS-presented[index].PTS > maxFrameGap {
+		if needsLookahead(presented[index].PTS, frame.PTS, frames[0].PTS) {
 			return presented[index].PTS, true
 		}
 	}

@@ -119,7 +119,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 		frame.PTS = max(frame.PTS+ptsOffset, frame.DTS)
 		startPTS = min(startPTS, frame.PTS)
 	}
-	frameRate := chooseFrameRate(media.EstimateFrameRate(video[:countPacedFrames(s.video.frames[:c.frameCount])]), cmp.Or(output.format.FrameRate, first.parameters.format.FrameRate), durationTicks)
+	frameRate := chooseFrameRate(media.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, first.parameters.format.FrameRate), durationTicks)
 	frameTicks, inputAudio := int64(second/frameRate), s.listAudio(c.endPTS, ptsOffset)
 	var next []media.Sample
 	if c.frameCount < s.plannedCount {

@@ -25,8 +25,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// MaxKeyframeInterval bounds the preroll that a job must decode before a Dependent segment. Pauses
-// hold no frames and do not count.
+// MaxKeyframeInterval bounds the preroll that a job must decode before a Dependent segment. Pauses,
+// which are steps of over minGapTicks, hold no frames and do not count.
 const MaxKeyframeInterval = 15 * time.Second
 
 // Durations in ticks.
@@ -116,8 +116,10 @@ type Segmenter struct {
 	// startPicture is the recovery point at which the stream began, until a frame follows it in
 	// presentation order. Those that precede it refer to pictures that were never sent.
 	startPicture *h264.Picture
-	// keyframeTime moves forward by each pause.
+	// keyframeTime moves forward by each pause of over maxFrameGap.
 	keyframeTime, previousGOPTicks int64
+	// shortPauseTicks sums the other pauses since then. The reported interval includes them, as they may be the frame rate.
+	shortPauseTicks int64
 
 	declaredAudio   aac.AudioConfig
 	audioTrackCount int
@@ -218,14 +220,14 @@ func (s *Segmenter) isDecodable(picture h264.Picture) bool {
 // checkKeyframeInterval bounds the frames that a job must decode before its segment.
 func (s *Segmenter) checkKeyframeInterval(picture h264.Picture) error {
 	now := s.clock.getTime()
-	if interval := media.ConvertToDuration(now - s.keyframeTime); interval > MaxKeyframeInterval {
+	if interval := media.ConvertToDuration(now - s.keyframeTime - s.shortPauseTicks); interval > MaxKeyframeInterval {
 		if !s.parameters.parser.Parameters.HasSPS() {
 			return fmt.Errorf("%v of H.264 video held no SPS; repeat the headers at each keyframe (FFmpeg: -bsf:v dump_extra)", MaxKeyframeInterval)
 		}
 		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
 	}
 	if picture.IsRandomAccess() {
-		s.previousGOPTicks, s.keyframeTime = now-s.keyframeTime, now
+		s.previousGOPTicks, s.keyframeTime, s.shortPauseTicks = now-s.keyframeTime, now, 0
 	}
 	return nil
 }
@@ -269,7 +271,7 @@ func (s *Segmenter) Flush() error {
 	switch {
 	case s.output.index > 0:
 		s.audio, s.clock = audioTrack{}, videoClock{frameTicks: s.clock.frameTicks}
-		s.arrivals, s.still, s.loneStep, s.unmappedTicks = arrivals{}, stillScreen{}, offsetChange{}, 0
+		s.arrivals, s.still, s.loneStep, s.unmappedTicks, s.shortPauseTicks = arrivals{}, stillScreen{}, offsetChange{}, 0, 0
 		s.hasJumped, s.mayLackReferences, s.isDecoding, s.isFrameQueued = true, true, false, false
 		return nil
 	case s.clock.hasStarted:

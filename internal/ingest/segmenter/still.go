@@ -85,7 +85,7 @@ func (s *Segmenter) findStillRun(dueTime int64) (count int, canRepeat bool) {
 			count = index + 1
 		}
 	}
-	if count > 0 && nextPTS-stillPTS <= maxFrameGap {
+	if count > 0 && !needsLookahead(stillPTS, nextPTS, findHighestPTS(frames[:count])) {
 		return 0, false
 	}
 	// A job that starts at a recovery point could not decode the repetitions of its leading picture.

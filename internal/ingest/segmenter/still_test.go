@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -141,6 +143,72 @@ func TestStillScreenInsideARunOfBFramesShowsNoLaterPicture(t *testing.T) {
 			requirePictureOrder(t, checked, frames)
 		}
 	})
+}
+
+// listStills returns count still pictures of stillTicks each, indexStep frames apart.
+func listStills(firstIndex, indexStep, count, stillTicks int64) (stills []stillPicture) {
+	for index := range count {
+		stills = append(stills, stillPicture{index: firstIndex + index*indexStep, ticks: stillTicks})
+	}
+	return stills
+}
+
+func TestShortStillScreensDoNotCountTowardsTheKeyframeLimit(t *testing.T) {
+	t.Parallel()
+	for _, stills := range [][]stillPicture{listStills(62, 10, 5, 3*second), listStills(62, 1, 50, second/3), listStills(0, 1, 8, 2*second)} {
+		frames := newStillModel(stills...)
+		checked, _ := sendInRealTime(t, frames)
+		audio, video := checked.listModelFrames()
+		require.Equal(t, len(frames), len(audio)+len(video), "frame count with the stills %v", stills)
+	}
+}
+
+func TestPauseDoesNotExtendTheKeyframeLimitOfLaterGOPs(t *testing.T) {
+	checked := newCheckedSegmenter(t)
+	require.NoError(t, checked.writeVideo(0, 30, 30))
+	require.NoError(t, checked.writeVideo(second+second/2, 30, 30))
+	require.ErrorContains(t, checked.writeVideo(2*second+second/2, 500, 500), "keyframe interval is at least 15.03 s")
+}
+
+// Players skip media if a segment's pictures are presented much later than the playlist says.
+func TestShortStillScreensInSuccessionKeepPicturesNearTheirSegment(t *testing.T) {
+	t.Parallel()
+	for firstIndex := int64(lastIndexOfRun - 4); firstIndex < lastIndexOfRun; firstIndex++ {
+		for _, stillTicks := range []int64{21 * second / 10, 3 * second, 39 * second / 10} {
+			for _, count := range []int64{2, 3, 4, 9} {
+				t.Run(fmt.Sprint(firstIndex, stillTicks, count), func(t *testing.T) {
+					frames := newStillModel(listStills(firstIndex, 1, count, stillTicks)...)
+					checked, maxHold := sendInRealTime(t, frames)
+					require.LessOrEqual(t, maxHold, media.ConvertToDuration(stillTicks+3*second/2), "longest hold of a segment")
+					audio, video := checked.listModelFrames()
+					require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+					require.Len(t, listOffsets(audio, video[len(video)-20:]), 1)
+					for index, stream := range checked.streams {
+						info := checked.segments[index].Info
+						excess := slices.MaxFunc(stream.Video, media.ComparePTS).PTS - info.StartTicks - media.ConvertToTicks(info.Duration)
+						require.Less(t, excess, int64(3*second/2), "ticks from the end of segment %d to its highest PTS", index)
+					}
+				})
+			}
+		}
+	}
+}
+
+// A server measures the frame rate of push's segments again. Above 33 fps, a rendition of 30 fps omits frames.
+func TestLookaheadFramesDoNotRaiseTheFrameRate(t *testing.T) {
+	t.Parallel()
+	for stillIndex := int64(122); stillIndex < 145; stillIndex++ {
+		checked, _ := sendInRealTime(t, newReorderedModel(stillIndex, 5*second))
+		for index, segment := range checked.segments {
+			inspection, err := mpegts.Inspect(segment.Data, segment.Info.Duration)
+			require.NoError(t, err)
+			require.LessOrEqual(t, max(inspection.Info.FrameRate, segment.Info.FrameRate), 30.0, "still picture %d, segment %d", stillIndex, index)
+		}
+	}
+}
+
+func TestPartsWithLookaheadFramesDoNotRaiseTheFrameRate(t *testing.T) {
+	TestLookaheadFramesDoNotRaiseTheFrameRate(t)
 }
 
 // The run may start a segment or a GOP. checkedSegmenter verifies the segments.

@@ -50,6 +50,11 @@ func newValidVideo(random *rand.Rand, maxStep int64) (video []media.Sample) {
 	return video
 }
 
+// startsLongRun reports whether a later frame is presented over 4 s before video[0], which may then be a lookahead frame.
+func startsLongRun(video []media.Sample) bool {
+	return video[0].PTS-slices.MinFunc(video, media.ComparePTS).PTS > 4*second
+}
+
 // The repairs must leave a stream alone whose timestamps are correct, however sparse its video is.
 func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 	t.Parallel()
@@ -95,14 +100,23 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 			for index, frame := range video[1:] {
 				maxStep = max(maxStep, frame.DTS-video[index].DTS)
 			}
+			var pendingCopies []int64 // The input's PTS of lookahead frames.
 			offset, videoIndex, audioIndex := checked.streams[0].Video[0].PTS, 0, 0
 			for index, stream := range checked.streams {
 				require.False(t, checked.segments[index].Discontinuity, description)
 				if slices.ContainsFunc(stream.Video, isGenerated) {
 					require.GreaterOrEqual(t, maxStep, int64(second/2), "repeated picture in a video without gaps, %s", description)
 				}
-				for _, frame := range slices.DeleteFunc(stream.Video, isGenerated) {
-					require.Equal(t, video[videoIndex].PTS, frame.PTS-offset, "video, %s", description)
+				for _, frame := range stream.Video {
+					if isGenerated(frame) {
+						pendingCopies = slices.DeleteFunc(pendingCopies, func(pts int64) bool { return pts == frame.PTS-offset })
+						continue
+					}
+					if expectedPTS := video[videoIndex].PTS; frame.PTS-offset < expectedPTS && startsLongRun(video[videoIndex:]) {
+						pendingCopies = append(pendingCopies, expectedPTS)
+					} else {
+						require.Equal(t, expectedPTS, frame.PTS-offset, "video, %s", description)
+					}
 					videoIndex++
 				}
 				for _, frame := range stream.Audio {
@@ -112,6 +126,7 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 					}
 				}
 			}
+			require.Empty(t, pendingCopies, "lookahead frames without a copy at their PTS, %s", description)
 			require.Equal(t, len(video), videoIndex, description)
 			require.Equal(t, audioCount, audioIndex, description)
 		})
