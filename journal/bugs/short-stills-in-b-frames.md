@@ -7,3 +7,8 @@
   The picture is also repeated up to the DTS of a frame whose PTS is unconfirmed. With three still screens of 3.9 s, a segment is 4.8 s late instead of 8.7 s.
   Steps of up to 1 s may be the frame rate, so their run stays in one segment.
 - **Tests.** `TestShortStillScreensInSuccessionKeepPicturesNearTheirSegment`, `TestStillScreenInsideARunOfBFramesShowsItsOwnPicture`.
+
+## A rendition's last picture before a copy
+
+The new test showed that a job repeated its previous picture instead of a segment's last one, if a lookahead frame was in its preroll. The decoder returns that frame last, and FFmpeg ends the stream at its PTS, so `fps` dropped the segment's last frame.
+After a long still screen that frame was mostly a repetition. A job with a preroll now appends a clone before `fps`.

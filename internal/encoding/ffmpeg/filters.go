@@ -23,8 +23,14 @@ const (
 // They drop a picture that the decoder returns too late.
 // The added tick keeps the last frame even if the stream declares no frame duration.
 func (t *timeline) buildSelectionFilters() string {
-	filters := fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d)+lt(pts,prev_selected_pts))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass",
-		t.startTicks, media.TicksPerSecond, t.stepTicks)
+	rebase := fmt.Sprintf("setpts=PTS-%d+1", t.startTicks)
+	if t.prerollCount > 0 && t.frames.End != openEnd {
+		// The decoder may return a lookahead frame of the preroll last. Its PTS then ends the stream, so that fps
+		// drops the last frame unless a clone follows.
+		rebase = fmt.Sprintf("tpad=stop=1:stop_mode=clone,setpts='max(PREV_OUTPTS+%d,PTS-%d+1)'", t.stepTicks, t.startTicks)
+	}
+	filters := fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d)+lt(pts,prev_selected_pts))',%[4]s,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass",
+		t.startTicks, media.TicksPerSecond, t.stepTicks, rebase)
 	if t.frames.End == openEnd {
 		return filters
 	}
