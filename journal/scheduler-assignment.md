@@ -30,6 +30,9 @@ In virtual time, gaps in 160p30:
 | Divided pool, black hole | Until the server was drained | None in five of six runs, and one in the first 12 s of the sixth |
 | Four workers on a full link of 4.5 Mbit/s | 14 to 47 | 0 to 5 in 30 runs |
 
+After three later fixes ([1](bugs/small-transfer-ends-detour.md), [2](bugs/twice-forwarded-upload.md), [3](bugs/refused-hedge-pauses-hedges.md)), the divided pool had no gap in 240 runs, nor had the small pool in 212 runs of each of its four faults, from the end of its test's grace period.
+The full link had a mean of 1.3 gaps in 356 runs, and at most 9. In one traced run with 8, higher renditions still fetched sources on the full link, and a source took 4.3 s.
+
 In 21 simulated scenarios at scale 0.1, `capacity_share` moved by -0.0025 to +0.0023, together with the bound on matching.
 
 ## Limits
