@@ -1049,7 +1049,7 @@ components:
         draining: {type: boolean}
         state: {type: string, description: "The most severe condition, for an operator, such as `live`, `down` or `no quorum`."}
         slow: {type: boolean, description: "The server drains because its links are slow or lossy, or because it has no quorum. Absent if false."}
-        reason: {type: string, enum: [drain, silent, late_probes, failed_link, isolated], description: "Why the server is draining, slow or down. Absent otherwise."}
+        reason: {type: string, enum: [drain, silent, late_probes, isolated], description: "Why the server is draining, slow or down. Absent otherwise."}
         etcd_role: {type: string, enum: [leader, follower, learner, lagging, client], description: "A learner does not vote yet. A lagging member votes, but has not confirmed within the last second that it replicates."}
         shards: {type: array, description: The indices of the shards that the server owns., items: {type: integer}}
         shard_count: {type: integer}

@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.3.1 had three booleans per server, a private test for isolation, and relays around a failed link. Each had its own rule against acting too often, and a server's verdict on itself had none.
-At 72 servers that gave [626 changes of slowness](unmerged.md#scaling) in one run. The relays needed probes between all pairs.
+At 72 servers that gave [626 changes of slowness](unmerged.md#scaling) in one run. The relays relied on probes between all pairs.
 
 ## The state
 
@@ -16,16 +16,17 @@ A server is serving, draining, slow or down, with a reason (`cluster/state.go`).
 | **Rank complaints by the revision that first published them, and admit them up to a limit** | Chosen. All servers agree, and an earlier verdict stays. A complaint that has only arrived by probe ranks last, so it acts at once while there is room. |
 
 The limit is a tenth of the live servers, at least one. One zone may exceed it, up to half of the servers. Servers that are down do not count: silence is proof, and no limit can keep them.
-Before format version 4, complaints rank by server ID, and failed links are not published.
+Before format version 4, complaints rank by server ID.
 
 ## A failed link
 
 | Option | Finding |
 | --- | --- |
-| Relays (0.3.1) | No capacity is lost. They need a tunnel protocol, a route per peer, and a failed attempt at each change of route. |
-| **One end becomes slow** | Chosen. It reuses the takeover. It costs one server, for which admission leaves room, and that server's publishers reconnect. |
+| **Relays, as in 0.3.1** | Chosen. No capacity is lost, no verdict is needed, and so neither the limit nor the format version matters. They need a tunnel protocol, a route per peer, and a failed attempt at each change of route. |
+| One end becomes slow | Built, and removed. It reused the takeover, but left that end's publishers without a path to the other end's shards: [two regressions](bugs/lasting-link-failure.md). |
+| That, and the other end's shards move too | Not built. With three servers, one would own every shard. |
 
-The subject of the first report goes, or a draining end, or the end in the zone that is slow already. A second failed link beyond the limit is not covered, which relays could do.
+A server with failed links to two neighbors has two accusers, so it is slow if the limit allows, and otherwise uses relays too.
 
 A link between servers that are not neighbors is probed only after a write or dial got no byte back for 0.2 to 0.4 s, or a copy was late. So its failure is noticed about 1.4 s after its first use, instead of 1.2 s after its beginning.
 

@@ -25,8 +25,6 @@ const (
 	ReasonSilent Reason = "silent"
 	// ReasonLateProbes means that the server's links are slow or lossy, or that it lacks CPU time.
 	ReasonLateProbes Reason = "late_probes"
-	// ReasonFailedLink means that the server is the selected end of a failed link between two healthy servers.
-	ReasonFailedLink Reason = "failed_link"
 	// ReasonIsolated means that the server cannot connect to the others. Only the server itself knows that.
 	ReasonIsolated Reason = "isolated"
 )
@@ -50,5 +48,5 @@ func (s Server) IsDraining() bool {
 
 // CanSaveSegments is false if the server cannot reach the owners of some shards, so that its publishers must use another.
 func (s Server) CanSaveSegments() bool {
-	return s.Reason != ReasonIsolated && s.Reason != ReasonFailedLink
+	return s.Reason != ReasonIsolated
 }

@@ -88,9 +88,8 @@ type Options struct {
 	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
 	// GetRevision, if set, returns the newest revision of the store that this server knows.
 	GetRevision func() int64
-	// IsIsolated, if set, reports whether this server is cut off from other servers. HasFailedLink, if set, reports
-	// that this is because of one link. Only the streams whose saves hang are then disconnected.
-	IsIsolated, HasFailedLink func() bool
+	// IsIsolated, if set, reports whether this server cannot reach any other server.
+	IsIsolated func() bool
 	// IsDraining, if set, reports whether this server is being drained.
 	IsDraining func() bool
 	// RefusesHedges, if set, reports whether a hedged upload of the segment would only add to a congestion.

@@ -178,8 +178,6 @@ func (s *Service) storeObject(ctx context.Context, id channel.ID, data []byte) (
 // retryUntilFinal repeats attempt while its error is retryable. The owner's rate limit is not a failure: it
 // slows a publisher that sends faster than real time.
 func (s *session) retryUntilFinal(attempt func() error) error {
-	s.pendingSince.Store(new(time.Now()))
-	defer s.pendingSince.Store(nil)
 	deadline := time.Now().Add(saveTimeout)
 	for delay := minRetryDelay; s.saveContext.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()

@@ -69,21 +69,20 @@ type session struct {
 	done                     chan struct{}
 	hasCleanEnd              atomic.Bool // The publisher has ended the stream, which may not be read to its end yet.
 
-	segmenter    *segmenter.Segmenter
-	queue        chan queuedSegment
-	queueSpace   *semaphore.Weighted
-	parts        partSaver
-	cutCount     int64
-	shiftTicks   int64        // Added to the segmenter's timestamps by the goroutine that saves.
-	monitor      inputMonitor // Only that goroutine uses it.
-	savedCount   atomic.Int64
-	pendingSince atomic.Pointer[time.Time] // The start of the request to the owner that is in progress, or nil.
-	frameCount   atomic.Uint64             // Of audio and video.
-	hasFrame     atomic.Bool               // A frame has arrived, not only parameter sets.
-	isBlocked    atomic.Bool               // The session waits for the cluster, so silence is not the publisher's fault.
-	isClaiming   atomic.Bool               // The first segment has been cut.
-	isConfirmed  atomic.Bool               // The client was connected after the commit of the session.
-	isReplaced   atomic.Bool               // The owner has answered timeline.VerdictYield.
+	segmenter   *segmenter.Segmenter
+	queue       chan queuedSegment
+	queueSpace  *semaphore.Weighted
+	parts       partSaver
+	cutCount    int64
+	shiftTicks  int64        // Added to the segmenter's timestamps by the goroutine that saves.
+	monitor     inputMonitor // Only that goroutine uses it.
+	savedCount  atomic.Int64
+	frameCount  atomic.Uint64 // Of audio and video.
+	hasFrame    atomic.Bool   // A frame has arrived, not only parameter sets.
+	isBlocked   atomic.Bool   // The session waits for the cluster, so silence is not the publisher's fault.
+	isClaiming  atomic.Bool   // The first segment has been cut.
+	isConfirmed atomic.Bool   // The client was connected after the commit of the session.
+	isReplaced  atomic.Bool   // The owner has answered timeline.VerdictYield.
 	// reportedCount is frameCount, or countArrivedPackets, at the latest periodic report. Service.mutex guards it.
 	reportedCount uint64
 }
@@ -272,7 +271,7 @@ func (s *session) watchPublisher() {
 		if isolatedTime += checkInterval; s.service.options.IsIsolated == nil || !s.service.options.IsIsolated() {
 			isolatedTime = 0
 		}
-		if isolatedTime >= isolationTimeout && !s.hasCleanEnd.Load() && !s.mayReachOwner() {
+		if isolatedTime >= isolationTimeout && !s.hasCleanEnd.Load() {
 			s.releasePublisher()
 		} else if idleTime >= idleTimeout {
 			s.stopReading(newStatusError(http.StatusRequestTimeout, "no audio or video frame arrived for %v", idleTimeout))
@@ -280,13 +279,6 @@ func (s *session) watchPublisher() {
 			s.abort(err)
 		}
 	}
-}
-
-// mayReachOwner reports whether an isolated server has lost only one link, which this stream does not seem to need.
-// The verdict also outlasts the failure by seconds.
-func (s *session) mayReachOwner() bool {
-	hasFailedLink, pendingSince := s.service.options.HasFailedLink, s.pendingSince.Load()
-	return hasFailedLink != nil && hasFailedLink() && (pendingSince == nil || time.Since(*pendingSince) < 2*timing.Failure)
 }
 
 // releasePublisher lets the publisher of an isolated server reconnect to another one. If all servers are out,

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -66,7 +65,9 @@ func (s *server) newStarvationCheck() func() bool {
 
 // buildDialer follows the components that observe their links themselves, which are the probes and etcd.
 func (s *server) buildDialer() error {
-	s.dialer = peer.NewDialer(s.credentials)
+	s.dialer = peer.NewDialer(peer.DialerOptions{
+		Credentials: s.credentials, Membership: s.membership, IsLinkFailed: s.health.IsLinkFailed, OnOverdue: s.health.VerifyLink, Logger: s.logger,
+	})
 	s.credentials = s.credentials.WithDialer(s.dialer.DialContext)
 	s.peerClient = s.credentials.NewCallClient()
 	return nil
@@ -99,17 +100,10 @@ func (s *server) listProbedPeers(view *cluster.View) map[cluster.ServerID]string
 	return peerURLs
 }
 
-func (s *server) observeLinks(ctx context.Context) {
-	s.dialer.Run(ctx, s.membership, s.health.VerifyLink)
-}
-
 // findDistantPeer implements health.Options.FindDistantPeer.
 func (s *server) findDistantPeer(id cluster.ServerID) string {
 	view, _ := s.membership.GetView()
-	isHealthy := func(server cluster.Server) bool {
-		return server.IsResponsive() || server.Reason == cluster.ReasonFailedLink
-	}
-	if other, _ := view.FindServer(id); isHealthy(other) && isHealthy(view.GetSelf()) {
+	if other, _ := view.FindServer(id); other.IsResponsive() && view.GetSelf().IsResponsive() {
 		return other.PeerURL
 	}
 	return ""
@@ -119,11 +113,6 @@ func (s *server) findDistantPeer(id cluster.ServerID) string {
 func (s *server) isCutOff() bool {
 	view, _ := s.membership.GetView()
 	return !view.GetSelf().CanSaveSegments()
-}
-
-func (s *server) hasFailedLink() bool {
-	view, _ := s.membership.GetView()
-	return view.GetSelf().Reason == cluster.ReasonFailedLink
 }
 
 // refusesPublishers is false without a quorum, because no other server may be able to take them.

@@ -37,7 +37,7 @@ func (s *server) buildIngest() (err error) {
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetRevision: s.membership.GetRevision, RefusesHedges: s.newHedgeFilter(),
 		WaitForCore: s.waitForCore,
-		IsIsolated:  s.isCutOff, HasFailedLink: s.hasFailedLink, IsDraining: s.drain.isActive, Logger: s.logger, Registerer: s.metrics,
+		IsIsolated:  s.isCutOff, IsDraining: s.drain.isActive, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }

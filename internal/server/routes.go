@@ -22,6 +22,7 @@ func (s *server) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.metadata.RegisterPeerRoutes(mux)
 	s.health.RegisterPeerRoutes(mux)
+	s.dialer.RegisterPeerRoutes(mux)
 	s.replica.RegisterPeerRoutes(mux)
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)

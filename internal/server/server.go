@@ -192,7 +192,7 @@ func (s *server) start(ctx context.Context) error {
 	}
 	s.copyClockHistory(ctx)
 	s.runTask(s.repairClockHistory)
-	s.runTask(s.observeLinks)
+	s.runTask(s.dialer.Run)
 	s.runTask(s.resetViewersWhenSlow)
 	s.runTask(s.upgradeFormat)
 	s.runTask(s.pollNeighbors)

@@ -16,4 +16,4 @@ Draining one end was the alternative. It gives up a healthy server, does nothing
 
 **Tests.** `TestServersReachEachOtherAroundAFailedLink` and `TestLinkThatDropsOnlyLargePacketsFails`.
 
-**Replaced.** One end of the link now [becomes slow](../server-state.md), and the relays are gone. The first test is now `TestOneEndOfAFailedLinkHandsOverItsWork`.
+**Later.** Draining one end was built after all, and [removed again](lasting-link-failure.md).

@@ -154,12 +154,10 @@ func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
 	}
 }
 
-func TestOneBadLinkDrainsOnlyOneEnd(t *testing.T) {
+func TestOneBadLinkDrainsNeitherEnd(t *testing.T) {
 	Test(t, Options{ServerCount: 5}, func(t *testing.T, c *Cluster) {
 		c.Network.AddRules(nettest.Rule{From: c.Servers[3].Host, To: c.Servers[4].Host, LossShare: 1})
-		time.Sleep(1500 * time.Millisecond)
-		_, unready := requireOneEndUnready(t, c, c.Servers[3], c.Servers[4])
-		requireUnready(t, c, 10*time.Second, unready.Name)
+		requireUnready(t, c, 10*time.Second)
 	})
 }
 

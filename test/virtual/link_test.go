@@ -18,17 +18,8 @@ func countShards(c *Cluster, s *Server) int {
 	return servers[slices.IndexFunc(servers, func(status admin.ServerStatus) bool { return status.Name == s.Name })].ShardCount
 }
 
-func requireOneEndUnready(t *testing.T, c *Cluster, first, other *Server) (ready, unready *Server) {
-	t.Helper()
-	if !c.IsReady(first) {
-		first, other = other, first
-	}
-	require.Equal(t, []string{other.Name}, listUnready(c))
-	return first, other
-}
-
 // Of seven servers, those at a distance of three are not neighbors.
-func TestOneEndOfAFailedLinkHandsOverItsWork(t *testing.T) {
+func TestServersReachEachOtherAroundAFailedLink(t *testing.T) {
 	for serverCount, distance := range map[int]int{3: 1, 7: 3} {
 		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
 			t.Parallel()
@@ -42,12 +33,13 @@ func TestOneEndOfAFailedLinkHandsOverItsWork(t *testing.T) {
 				missedCount := c.GetStatus().Renditions[0].Missed
 				page, err := c.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
 				require.NoError(t, err)
-				ready, unready := requireOneEndUnready(t, c, first, other)
 				for _, channel := range page.Channels {
-					status, text := c.FetchURL(ready.URL+"/hls/"+channel.Name+"/source/index.m3u8", time.Second)
-					require.Equal(t, http.StatusOK, status, text)
+					for _, s := range []*Server{first, other} {
+						status, text := c.FetchURL(s.URL+"/hls/"+channel.Name+"/source/index.m3u8", time.Second)
+						require.Equal(t, http.StatusOK, status, text)
+					}
 				}
-				requireUnready(t, c, 10*time.Second, unready.Name)
+				requireUnready(t, c, 10*time.Second)
 				revert()
 				recordRecovery()
 				time.Sleep(10 * time.Second)
@@ -67,22 +59,24 @@ func TestDistantServersNoticeAFailedLinkAtItsFirstUse(t *testing.T) {
 			createChannel(c, fmt.Sprint("c", index))
 		}
 		first, other := c.Servers[3], c.Servers[6]
-		requireOwnersAnswer := func(servers ...*Server) {
+		requireOwnersAnswer := func() {
 			for index := range channelCount {
-				for _, s := range servers {
+				for _, s := range []*Server{first, other} {
 					status, text := c.FetchURL(fmt.Sprint(s.URL, "/hls/c", index, "/source/index.m3u8"), 100*time.Millisecond)
 					require.Equal(t, http.StatusNotFound, status, text)
 				}
 			}
 		}
-		requireOwnersAnswer(first, other)
+		requireOwnersAnswer()
 		c.Network.AddRules(nettest.Rule{From: first.Host, To: other.Host, LossShare: 1})
 		for index := range channelCount {
-			go c.FetchURL(fmt.Sprint(first.URL, "/hls/c", index, "/source/index.m3u8"), time.Second)
+			for _, s := range []*Server{first, other} {
+				go c.FetchURL(fmt.Sprint(s.URL, "/hls/c", index, "/source/index.m3u8"), time.Second)
+			}
 		}
 		time.Sleep(1500 * time.Millisecond)
-		ready, _ := requireOneEndUnready(t, c, first, other)
-		requireOwnersAnswer(ready)
+		requireOwnersAnswer()
+		require.Empty(t, listUnready(c))
 	})
 }
 
@@ -151,28 +145,4 @@ func TestServerThatOpensNoNewConnectionServesAllChannelsOrNone(t *testing.T) {
 			require.True(t, status == http.StatusOK || !c.IsReady(faulty), "a ready server fails a live playlist")
 		}
 	})
-}
-
-// See journal/bugs/brief-link-failure.md.
-func TestOnlyALastingLinkFailureDisconnectsStreams(t *testing.T) {
-	t.Parallel()
-	for duration, expectsDisconnection := range map[time.Duration]bool{2 * time.Second: false, 15 * time.Second: true} {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			ends := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == c.FindLeader() })
-			streams := map[*Server][]stream{}
-			for index := range 80 {
-				name, s := fmt.Sprint("channel-", index), ends[index%2]
-				streams[s] = append(streams[s], startStream(c, s, name, createChannel(c, name), 10))
-			}
-			time.Sleep(11 * time.Second)
-			revert := c.Network.AddRules(nettest.Rule{From: ends[0].Host, To: ends[1].Host, LossShare: 1})
-			time.Sleep(duration)
-			ready, unready := requireOneEndUnready(t, c, ends[0], ends[1])
-			revert()
-			time.Sleep(10 * time.Second)
-			hasEnded := func(s stream) bool { return len(s.answer) > 0 }
-			require.False(t, slices.ContainsFunc(streams[ready], hasEnded))
-			require.Equal(t, expectsDisconnection, slices.ContainsFunc(streams[unready], hasEnded), "after a failure of %v", duration)
-		})
-	}
 }

@@ -74,9 +74,6 @@ func (m *Monitor) probeDistantPeers(ctx context.Context, probes *sync.WaitGroup)
 			l.silentSince = 0
 		}
 		if l.silentSince > 0 && m.now-l.silentSince >= stallTicks || l.dials.isBlocked() && !m.hasLateLinks {
-			if !l.failure.isActive(m.now) {
-				m.options.Logger.Warn("the link to a peer has failed", "peer_url", peerURL)
-			}
 			l.failure.extend(m.now, accusationPolicy)
 		}
 		if isThorough && m.now%paddingTicks == 0 {

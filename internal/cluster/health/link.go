@@ -46,14 +46,13 @@ func (d dialFailures) isBlocked() bool { return d >= maxDialFailureCount }
 
 // link is the state of one peer.
 type link struct {
-	peerURL    string
 	isProbing  bool
 	lateTicks  [maxLateCount]tick // Of the latest late probes, newest first; 0 for none.
 	lateSince  tick               // Of the first late probe after the latest timely one; 0 for none.
 	missedAt   tick               // Of the latest probe without a timely response.
 	dials      dialFailures       // While they are blocked, every probe counts as late.
 	accusation hold
-	// isFailed lasts from a stall to the end of its accusation, unless either end is found to be at fault.
+	// isFailed lasts from a stall to the end of its accusation, unless either end is at fault and the peer's probes still arrive.
 	isFailed bool
 	// isMisdirected is set if another server has answered the latest probe.
 	isMisdirected bool

@@ -3,7 +3,7 @@
 // A server accuses a peer whose probes are late while most of its other links are clean, or that
 // answers none in time while those work. A faulty server sees all of its links as bad, and so does
 // every server of an overloaded cluster: neither accuses anyone. Two accusers make a server slow.
-// A stalled link with healthy ends makes one of them slow. Package membership limits the number of verdicts.
+// Package membership limits the number of verdicts, and package peer relays around a failed link.
 // A verdict is a hint; only the time limits depend on it.
 package health
 
@@ -111,11 +111,10 @@ func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
 			delete(m.links, id)
 		}
 	}
-	for id, peerURL := range peerURLs {
+	for id := range peerURLs {
 		if m.links[id] == nil {
 			m.links[id] = &link{heardAt: m.now}
 		}
-		m.links[id].peerURL = peerURL
 	}
 }
 
@@ -167,26 +166,15 @@ func (m *Monitor) updateReport() {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)
 			}
 		}
-		wasFailed := l.isFailed
-		if l.isFailed = l.accusation.isActive(m.now) && !isExplained && (l.isFailed || l.isStalled(m.now)); l.isFailed && !wasFailed {
-			m.options.Logger.Warn("the link to a peer has failed", "peer_url", l.peerURL)
-		}
+		// A silent link fails even with an accused end, because the limit on slow servers may keep that end serving.
+		l.isFailed = l.accusation.isActive(m.now) && (l.isFailed || l.isStalled(m.now)) && (!isExplained || l.isUnanswered(m.now))
 		if l.accusation.isActive(m.now) && workingCount >= majority || m.options.IsSilent != nil && m.options.IsSilent(id) {
 			report.addAccusations(m.options.Self, id)
-		}
-		if l.isFailed && workingCount >= majority {
-			report.FailedLinks = append(report.FailedLinks, id)
 		}
 		if m.now-l.heardAt < silenceTicks {
 			report.addAccusations(id, l.accused...)
 		}
 	}
-	for id, l := range m.distantLinks {
-		if l.failure.isActive(m.now) {
-			report.FailedLinks = append(report.FailedLinks, id)
-		}
-	}
-	slices.Sort(report.FailedLinks)
 	slices.Sort(report.Accusations[m.options.Self])
 	report.IsAccused = report.countAccusers(m.options.Self) >= MinAccuserCount && !m.hasLateLinks
 	m.report = report
@@ -197,6 +185,17 @@ func (m *Monitor) IsSlow(id cluster.ServerID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.report.countAccusers(id) >= MinAccuserCount
+}
+
+// IsLinkFailed reports whether the direct link to the server has stalled.
+func (m *Monitor) IsLinkFailed(id cluster.ServerID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if l := m.links[id]; l != nil {
+		return l.isFailed
+	}
+	l := m.distantLinks[id]
+	return l != nil && l.failure.isActive(m.now)
 }
 
 // IsSuspect implements cluster.Health.

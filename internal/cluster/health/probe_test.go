@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,10 +64,9 @@ func testLargePacketLoss(t *testing.T, isNeighbor bool) {
 		if !isNeighbor {
 			delete(neighborURLs, faulty)
 		}
-		var latest atomic.Pointer[Report]
 		m := New(Options{
 			Self: self, Client: peer.NewStreamClient(credentials.NewDataClient()), Logger: slog.New(slog.DiscardHandler),
-			OnReport:        func(report Report) { latest.Store(&report) },
+			OnReport:        func(Report) {},
 			ListPeers:       func() map[cluster.ServerID]string { return neighborURLs },
 			FindDistantPeer: func(id cluster.ServerID) string { return peerURLs[id] },
 		})
@@ -78,7 +76,8 @@ func testLargePacketLoss(t *testing.T, isNeighbor bool) {
 		}
 		time.Sleep(3 * time.Second)
 		for range 100 {
-			require.Equal(t, []cluster.ServerID{faulty}, latest.Load().FailedLinks)
+			require.True(t, m.IsLinkFailed(faulty))
+			require.False(t, m.IsLinkFailed(healthy))
 			time.Sleep(100 * time.Millisecond)
 		}
 	})

@@ -12,8 +12,6 @@ import (
 type Report struct {
 	// Accusations holds the accused servers by accuser, this server included. It is nil if there are none.
 	Accusations map[cluster.ServerID][]cluster.ServerID
-	// FailedLinks holds the servers to which the link has stalled, while neither end is known to be at fault.
-	FailedLinks []cluster.ServerID
 	OwnLinks
 }
 
@@ -36,7 +34,7 @@ type OwnLinks struct {
 
 // Equals reports whether both reports have the same content.
 func (r *Report) Equals(other Report) bool {
-	return r.OwnLinks == other.OwnLinks && slices.Equal(r.FailedLinks, other.FailedLinks) && maps.EqualFunc(r.Accusations, other.Accusations, slices.Equal)
+	return r.OwnLinks == other.OwnLinks && maps.EqualFunc(r.Accusations, other.Accusations, slices.Equal)
 }
 
 func (r *Report) addAccusations(accuser cluster.ServerID, accused ...cluster.ServerID) {

@@ -19,9 +19,7 @@ func (r *record) codeAccusations(c *wire.Codec) {
 	}
 	var accused []cluster.ServerID
 	for _, complaint := range r.complaints {
-		if !complaint.isFailedLink {
-			accused = append(accused, complaint.subject)
-		}
+		accused = append(accused, complaint.subject)
 	}
 	wire.Slice(c, &accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
 	if c.IsDecoding() {

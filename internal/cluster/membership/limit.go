@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/cluster/health"
 )
 
 // Each slow server adds its channels, workers and repairs to the others' load, which can make the next one slow.
@@ -29,21 +28,19 @@ func newSlowSelection(records map[string]record, accused []finding) *slowSelecti
 	return s
 }
 
-// tryAdd reports whether the server is slow afterwards.
-func (s *slowSelection) tryAdd(id cluster.ServerID, reason cluster.Reason) bool {
+// tryAdd makes the server slow if the limit allows it.
+func (s *slowSelection) tryAdd(id cluster.ServerID) {
 	candidate, isLive := s.live[id]
 	if !isLive || s.reasons[id] != "" {
-		return isLive
+		return
 	}
 	maxCount := max(1, len(s.live)/serversPerSlowServer)
 	if s.isOnlyAffectedZone(candidate.server.Zone) {
 		maxCount = max(1, len(s.live)/2)
 	}
-	if len(s.reasons) >= maxCount || !s.hasSuccessor(candidate.server) {
-		return false
+	if len(s.reasons) < maxCount && s.hasSuccessor(candidate.server) {
+		s.reasons[id] = cluster.ReasonLateProbes
 	}
-	s.reasons[id] = reason
-	return true
 }
 
 // isOnlyAffectedZone reports whether zone has every slow server, but not every live one.
@@ -62,27 +59,11 @@ func (s *slowSelection) isOnlyAffectedZone(zone string) (hasOtherZone bool) {
 func (s *slowSelection) hasSuccessor(candidate cluster.Server) bool {
 	for id, other := range s.live {
 		isAccused := slices.ContainsFunc(s.accused, func(f finding) bool {
-			return f.subject == id && (f.reporter == id || other.server.Zone == candidate.Zone)
+			return f.subject == id && (f.isSelfReported || other.server.Zone == candidate.Zone)
 		})
 		if id != candidate.ID && !other.isDraining && s.reasons[id] == "" && !isAccused {
 			return true
 		}
 	}
 	return false
-}
-
-// coverLink makes one end of a failed link slow, unless one is down or slow already. The subject is the likelier
-// cause, because the reporter's other links work.
-func (s *slowSelection) coverLink(subject, reporter cluster.ServerID) {
-	first, isLive := s.live[subject]
-	second := s.live[reporter]
-	if !isLive || s.reasons[subject] != "" || s.reasons[reporter] != "" || len(s.live)-len(s.reasons) <= health.MinAccuserCount {
-		return
-	}
-	if second.isDraining && !first.isDraining || len(s.reasons) > 0 && s.isOnlyAffectedZone(second.server.Zone) {
-		subject, reporter = reporter, subject
-	}
-	if !s.tryAdd(subject, cluster.ReasonFailedLink) {
-		s.tryAdd(reporter, cluster.ReasonFailedLink)
-	}
 }

@@ -39,22 +39,19 @@ type record struct {
 type complaint struct {
 	// subject is the writer itself while that finds itself at fault.
 	subject cluster.ServerID
-	// isFailedLink is set if only the link to subject has failed. Otherwise subject is accused.
-	isFailedLink bool
 	// revision is that of the commit that first published the complaint. That commit itself has 0 here.
 	revision int64
 }
 
 func (c *complaint) codeFields(codec *wire.Codec) {
 	wire.Int(codec, &c.subject)
-	wire.Bool(codec, &c.isFailedLink)
 	wire.Int(codec, &c.revision)
 }
 
 // findComplaint returns the revision of the stored complaint that equals c otherwise, or 0.
 func (r *record) findComplaint(c complaint) int64 {
 	for _, stored := range r.complaints {
-		if stored.subject == c.subject && stored.isFailedLink == c.isFailedLink {
+		if stored.subject == c.subject {
 			return stored.revision
 		}
 	}

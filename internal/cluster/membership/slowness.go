@@ -21,9 +21,6 @@ func (t *Tracker) SetHealth(report health.Report) {
 	for _, id := range report.Accusations[t.view.Self] {
 		complaints = append(complaints, complaint{subject: id})
 	}
-	for _, id := range report.FailedLinks {
-		complaints = append(complaints, complaint{subject: id, isFailedLink: true})
-	}
 	// Only a neighbor of all servers can tell from one accuser that the cause is not a busy cluster.
 	if report.IsSelfAtFault || report.IsAccusationConfirmed && len(t.records) <= 1+cluster.MaxNeighborCount {
 		complaints = append(complaints, complaint{subject: t.view.Self})
@@ -48,9 +45,7 @@ func (t *Tracker) refineOwnReasonLocked(stored record, verdict cluster.Reason) c
 	case !t.hasQuorum && (report.IsIsolated || report.IsAccusationConfirmed || report.IsAccused || report.IsEgressBlocked):
 		return cluster.ReasonIsolated
 	case (verdict != "" || stored.isSilent) && (report.HasSilentLink || report.IsEgressBlocked):
-		if verdict != cluster.ReasonFailedLink {
-			return cluster.ReasonIsolated
-		}
+		return cluster.ReasonIsolated
 	case stored.isSilent:
 		return cluster.ReasonSilent
 	case !t.hasQuorum && report.IsSelfAtFault:
@@ -59,20 +54,20 @@ func (t *Tracker) refineOwnReasonLocked(stored record, verdict cluster.Reason) c
 	return verdict
 }
 
-// finding is evidence against one of up to two servers.
+// finding is evidence against a server.
 type finding struct {
-	revision int64 // From which the evidence was sufficient.
-	subject  cluster.ServerID
-	reporter cluster.ServerID // The other end of a failed link, a subject that accuses itself, or 0.
+	revision       int64 // From which the evidence was sufficient.
+	subject        cluster.ServerID
+	isSelfReported bool
 }
 
 func compareFindings(a, b finding) int {
-	return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.subject, b.subject), cmp.Compare(a.reporter, b.reporter))
+	return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.subject, b.subject))
 }
 
-// listFindingsLocked returns the servers that have enough accusers or accuse themselves, and the failed links, each
-// oldest first. Only live servers count as accusers, so at least two other servers remain to hold each object.
-func (t *Tracker) listFindingsLocked() (accused, links []finding) {
+// listFindingsLocked returns the servers that have enough accusers or accuse themselves, oldest first.
+// Only live servers count as accusers, so at least two other servers remain to hold each object.
+func (t *Tracker) listFindingsLocked() (accused []finding) {
 	accusationRevisions := map[cluster.ServerID][]int64{}
 	for _, stored := range t.records {
 		if !stored.isLive() {
@@ -91,10 +86,8 @@ func (t *Tracker) listFindingsLocked() (accused, links []finding) {
 		for _, c := range complaints {
 			switch {
 			case stored.version >= heartbeatKeyVersion && c.revision < t.getStartRevisionLocked(c.subject): // Of an earlier process.
-			case c.isFailedLink:
-				links = append(links, finding{c.revision, c.subject, writer})
 			case c.subject == writer:
-				accused = append(accused, finding{c.revision, writer, writer})
+				accused = append(accused, finding{c.revision, writer, true})
 			default:
 				accusationRevisions[c.subject] = append(accusationRevisions[c.subject], c.revision)
 			}
@@ -106,8 +99,7 @@ func (t *Tracker) listFindingsLocked() (accused, links []finding) {
 		}
 	}
 	slices.SortFunc(accused, compareFindings)
-	slices.SortFunc(links, compareFindings)
-	return accused, links
+	return accused
 }
 
 func (t *Tracker) getStartRevisionLocked(id cluster.ServerID) int64 {
@@ -115,18 +107,15 @@ func (t *Tracker) getStartRevisionLocked(id cluster.ServerID) int64 {
 }
 
 // selectSlowServersLocked applies the findings in the order of their commits, as far as the limit allows. So all
-// servers select the same ones, and a later finding replaces no earlier one, except that of a failed link.
+// servers select the same ones, and a later finding replaces no earlier one.
 func (t *Tracker) selectSlowServersLocked() map[cluster.ServerID]cluster.Reason {
-	accused, links := t.listFindingsLocked()
-	if len(accused)+len(links) == 0 {
+	accused := t.listFindingsLocked()
+	if len(accused) == 0 {
 		return nil
 	}
 	selection := newSlowSelection(t.records, accused)
 	for _, f := range accused {
-		selection.tryAdd(f.subject, cluster.ReasonLateProbes)
-	}
-	for _, f := range links {
-		selection.coverLink(f.subject, f.reporter)
+		selection.tryAdd(f.subject)
 	}
 	return selection.reasons
 }

@@ -40,15 +40,6 @@ func setAccused(servers []*testServer, index int, isAccused bool) {
 	time.Sleep(timing.Heartbeat)
 }
 
-func reportFailedLinks(servers []*testServer, reporter int, subjects ...int) {
-	var report health.Report
-	for _, index := range subjects {
-		report.FailedLinks = append(report.FailedLinks, servers[index].getSettledView().Self)
-	}
-	servers[reporter].SetHealth(report)
-	time.Sleep(timing.Heartbeat)
-}
-
 func TestOnlyTheFirstAccusedServersAreSlow(t *testing.T) {
 	runCluster(t, 21, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
 		for _, index := range []int{14, 2, 10, 6} {
@@ -71,32 +62,8 @@ func TestWholeZoneCanBeSlow(t *testing.T) {
 		for _, index := range []int{1, 4, 7} {
 			setAccused(servers, index, true)
 		}
-		servers[1].SetHealth(health.Report{FailedLinks: []cluster.ServerID{servers[0].getSettledView().Self}})
 		servers[0].SetHealth(health.Report{Accusations: servers[0].health.Accusations, OwnLinks: health.OwnLinks{IsSelfAtFault: true}})
 		requireSlow(t, servers, 1, 4, 7)
-	})
-}
-
-func TestOneEndOfAFailedLinkIsSlow(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		reportFailedLinks(servers, 2, 1)
-		reportFailedLinks(servers, 1, 2)
-		requireSlow(t, servers, 1)
-		require.Equal(t, cluster.ReasonFailedLink, servers[1].getSettledView().GetSelf().Reason)
-		servers[2].SetDraining(true)
-		requireSlow(t, servers, 2)
-		reportFailedLinks(servers, 1)
-		reportFailedLinks(servers, 2)
-		requireSlow(t, servers)
-	})
-}
-
-func TestFailedLinksBetweenTwoZonesCostOneZone(t *testing.T) {
-	runZones(t, strings.Split("abcabc", ""), nil, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		reportFailedLinks(servers, 0, 1)
-		reportFailedLinks(servers, 4, 0, 3)
-		reportFailedLinks(servers, 1, 0, 3)
-		requireSlow(t, servers, 1, 4)
 	})
 }
 

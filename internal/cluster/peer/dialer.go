@@ -2,10 +2,11 @@ package peer
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"sync"
-	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -13,69 +14,108 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-// The states of the traffic to one address. Each is worse than the previous one, and any received byte resets it.
-const (
-	trafficAnswered   int32 = iota
-	trafficUnanswered       // Something was sent since the last check.
-	trafficOverdue          // It was unanswered at the last check too.
-)
+const ticksPerHeartbeat = int(timing.Heartbeat / timing.Tick)
 
-// traffic is shared by all connections to one address.
-type traffic struct {
-	state         atomic.Int32
-	hasDialFailed atomic.Bool
+// DialerOptions configure a Dialer.
+type DialerOptions struct {
+	Credentials Credentials // For direct connections.
+	Membership  cluster.Membership
+	// IsLinkFailed reports whether the direct probes of a server fail.
+	IsLinkFailed func(cluster.ServerID) bool
+	// OnOverdue receives each server that has sent nothing in response to a write or a dial.
+	// That is no proof of a fault, because a call may wait for an event.
+	OnOverdue func(id cluster.ServerID, hasDialFailed bool)
+	Logger    *slog.Logger
 }
 
-func (t *traffic) recordSend() {
-	if t.state.Load() == trafficAnswered {
-		t.state.CompareAndSwap(trafficAnswered, trafficUnanswered)
-	}
-}
-
-// Dialer connects to other servers, and notices from their traffic which links may have failed.
+// Dialer connects to other servers: directly, or through a third server while only the link between
+// the two has failed. Neither end of such a link is at fault, so both keep their work.
 type Dialer struct {
-	credentials Credentials
-	byAddress   sync.Map // To *traffic.
+	options DialerOptions
+	client  *http.Client // Opens tunnels.
+	routes  sync.Map     // Address to *route.
 }
 
-// NewDialer returns a dialer that connects as credentials does.
-func NewDialer(credentials Credentials) *Dialer { return &Dialer{credentials: credentials} }
+// NewDialer returns a dialer that connects directly until Run finds a failed link.
+func NewDialer(options DialerOptions) *Dialer {
+	return &Dialer{options: options, client: options.Credentials.NewDataClient()}
+}
 
 // DialContext fits Credentials.WithDialer.
-func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	value, _ := d.byAddress.LoadOrStore(address, new(traffic))
-	t := value.(*traffic)
-	t.recordSend()
-	conn, err := d.credentials.dial(ctx, network, address)
+func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	value, _ := d.routes.LoadOrStore(address, &route{conns: map[*routedConn]struct{}{}})
+	r := value.(*route)
+	r.recordSend()
+	relay := r.getRelay()
+	conn, err := d.connect(ctx, address, relay.PeerURL)
 	if err != nil {
-		t.hasDialFailed.Store(true)
+		r.hasDialFailed.Store(true)
 		return nil, err
 	}
-	return &observedConn{conn, t}, nil
+	return r.addConn(conn, relay.ID)
 }
 
-// Run calls onOverdue for each server that has sent nothing in response to a write or a dial, until ctx ends.
-// That is no proof of a fault, because a call may wait for an event.
-func (d *Dialer) Run(ctx context.Context, membership cluster.Membership, onOverdue func(id cluster.ServerID, hasDialFailed bool)) {
+// connect uses no relay if relayURL is empty.
+func (d *Dialer) connect(ctx context.Context, address, relayURL string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if relayURL == "" {
+		return d.options.Credentials.dial(ctx, "tcp", address)
+	}
+	return d.openTunnel(ctx, relayURL+tunnelPath+url.PathEscape(address))
+}
+
+func (d *Dialer) canConnect(ctx context.Context, address, relayURL string) bool {
+	conn, err := d.connect(ctx, address, relayURL)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+// Run reports overdue responses and keeps the routes current, until ctx ends.
+// It reacts to a newly failed link within a tick, and does all other checks once per heartbeat.
+func (d *Dialer) Run(ctx context.Context) {
+	var updates sync.WaitGroup
+	defer updates.Wait()
 	var knownView *cluster.View
-	ids := map[string]cluster.ServerID{}
-	monotonic.Repeat(ctx, timing.Heartbeat, func() {
-		if view, _ := membership.GetView(); view != knownView {
+	ids, tickCount := map[string]cluster.ServerID{}, 0
+	monotonic.Repeat(ctx, timing.Tick, func() {
+		if view, _ := d.options.Membership.GetView(); view != knownView {
 			knownView = view
 			clear(ids)
 			for _, server := range view.Servers {
 				ids[getAddress(server.PeerURL)] = server.ID
 			}
 		}
-		for address, value := range d.byAddress.Range {
-			t := value.(*traffic)
-			isOverdue, hasDialFailed := t.state.CompareAndSwap(trafficOverdue, trafficAnswered), t.hasDialFailed.Swap(false)
-			t.state.CompareAndSwap(trafficUnanswered, trafficOverdue)
-			if id := ids[address.(string)]; id != 0 && (isOverdue || hasDialFailed) {
-				onOverdue(id, hasDialFailed)
+		tickCount++
+		for key, value := range d.routes.Range {
+			address, r := key.(string), value.(*route)
+			wasLinkFailed := r.isLinkFailed
+			r.isLinkFailed = d.options.IsLinkFailed(ids[address])
+			isUpdateDue := r.isLinkFailed && !wasLinkFailed
+			if tickCount%ticksPerHeartbeat == 0 {
+				hasDialFailed := d.checkTraffic(ids[address], r)
+				isUpdateDue = hasDialFailed || r.isLinkFailed || r.getRelay().ID != 0
+			}
+			if isUpdateDue && r.isSelecting.CompareAndSwap(false, true) {
+				updates.Go(func() {
+					defer r.isSelecting.Store(false)
+					d.updateRoute(ctx, address, r)
+				})
 			}
 		}
 	})
+}
+
+// checkTraffic advances the traffic state of r. id is 0 if no registered server has the route's address.
+func (d *Dialer) checkTraffic(id cluster.ServerID, r *route) (hasDialFailed bool) {
+	isOverdue, hasDialFailed := r.traffic.CompareAndSwap(trafficOverdue, trafficAnswered), r.hasDialFailed.Swap(false)
+	r.traffic.CompareAndSwap(trafficUnanswered, trafficOverdue)
+	if id != 0 && (isOverdue || hasDialFailed) {
+		d.options.OnOverdue(id, hasDialFailed)
+	}
+	return hasDialFailed
 }
 
 // CanConnect reports whether a new TCP connection to peerURL succeeds.
@@ -99,25 +139,4 @@ func getAddress(peerURL string) string {
 		port = map[string]string{"http": "80", "https": "443"}[parsed.Scheme]
 	}
 	return net.JoinHostPort(parsed.Hostname(), port)
-}
-
-type observedConn struct {
-	net.Conn
-	traffic *traffic
-}
-
-// NetConn lets package socket find the TCP connection.
-func (c *observedConn) NetConn() net.Conn { return c.Conn }
-
-func (c *observedConn) Write(data []byte) (int, error) {
-	c.traffic.recordSend()
-	return c.Conn.Write(data)
-}
-
-func (c *observedConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if count > 0 && c.traffic.state.Load() != trafficAnswered {
-		c.traffic.state.Store(trafficAnswered)
-	}
-	return count, err
 }

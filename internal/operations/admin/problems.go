@@ -9,7 +9,6 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -119,9 +118,7 @@ func (d *diagnosis) checkServers() {
 		if server.isDown() && server.Name != d.Server {
 			downNames = append(downNames, server.Name)
 		}
-		if server.Reason == cluster.ReasonFailedLink {
-			d.addProblem(SeverityWarning, "Link failed", "The link between %s and one other server has failed, so the others have its work. The servers' logs name the other end.", server.Name)
-		} else if server.Slow && server.Live && !isCutOff {
+		if server.Slow && server.Live && !isCutOff {
 			d.addProblem(SeverityWarning, "Server slow", "The links of %s are slow or lossy, or its peer URL is wrong, so the others have its work.", server.Name)
 		}
 		if server.Bottleneck != "" {
