@@ -278,7 +278,7 @@ A further reading by a second model covered the changes after 10fc85b. The audit
 
 ## After 1de5603
 
-A model that had written none of them read the changed and removed lines of the tests, harnesses, checker, report, load tool and simulator up to b1fa34d. It judged from the diffs, except where a run is named. Nobody else has read its repairs.
+A model that had written none of them read the changed and removed lines of the tests, harnesses, checker, report, load tool and simulator up to d98dcb5. It judged from the diffs, except where a run is named. Nobody else has read its repairs.
 No scenario file changed. The checker and the report only gained rules and figures for parts. The simulator dates a source from its upload, which is stricter.
 
 ### Restored
@@ -297,17 +297,18 @@ No scenario file changed. The checker and the report only gained rules and figur
 | --- | --- |
 | `TestRenditionsOfADividedBFrameRunKeepTheirLumaAtALowBitrate` | The test's input was padded to 200 kbit/s after it failed. The original input shows a [regression](bugs/still-picture-at-low-bitrate.md). |
 | `TestStillScreenInsideARunOfBFramesShowsNoLaterPicture` | It has the inputs of one ordinary test and three expected failures, all of which fail. Their successors let [two lookahead frames](still-b-frames.md) move, and compare decoded pictures only in the middle of each frame interval. |
+| `TestValidStreamsKeepTheTimeOfLookaheadFrames` | `TestValidStreamsKeepEveryFrameAndItsTime` now lets such a frame move in a run of over 4 s, if a copy has its PTS. This is its original assertion. |
 | `TestSoundBeforeALongDropoutIsKept` | It had become a test that allows the loss of 0.4 s. The loss is unchanged. |
 
 ### Weaker than before
 
 | Test | Why it stays so |
 | --- | --- |
-| `TestDividedPoolLeavesADegradedPath`, `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` | They run once, where a fix had to pass 10 and 8 runs. At b1fa34d the first failed 1 of 50 runs, with one gap, so the product neither passes nor fails it reliably. The second passed 200 of 200, but a loop would multiply any rare failure. |
+| `TestDividedPoolLeavesADegradedPath`, `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` | They run once, where a fix had to pass 10 and 8 runs. The first failed 1 of 50 runs at b1fa34d, and none of 50 after the fixes up to aa01b61. The second passed 200 of 200 at b1fa34d. The loops stay out, because they would multiply any rare failure. |
 | The tests of a failed link | Removed with the relays: one end is unready, where both had served all channels. A distant link's 1.5 s count from its first use instead of its failure. |
 | The audit's `interruptHandover` | A server has 6 minutes instead of 30 s to regain its shards, because its weight returns gradually. The audit was not run with either limit. |
 | `TestRandomPublishersStayInSync` | From seed 20 on, the margin for a video jump of over 10 s at a variable frame rate grows by the adjacent gap. Without that, 7 of 100 seeds fail, as before. |
-| `requireSameMedia`, `requirePresentationOrder` | A lookahead frame counts at the PTS of its copy. A video without gaps must still have no added frame. |
+| `requireSameMedia`, `requirePresentationOrder` | A lookahead frame counts at the PTS of its copy, if that is over 0.9 s later. A video without gaps must still have no added frame. |
 | `TestClockErrsTowardThePast` | The revision may lag by three heartbeats, since a server no longer receives the others'. The equality failed 30 of 30 runs. The bounds on the times are the same. |
 | `TestOverloadedServerDoesNotAttractTheOthersWorkers`, `TestWorkersMoveToTheOnlyServerThatMissesDeadlines` | Removed with the demand weights: a server that misses deadlines gets no further workers. |
 | `TestServerWithoutWorkersGetsASchedulerAndOneWorkerAtOnce` | Such a server gets one worker and another server's scheduler at once, instead of its whole share. |

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // newValidVideo returns frames in decode order with x264's timestamps. Still periods have up to maxStep between frames.
@@ -58,6 +59,16 @@ func startsLongRun(video []media.Sample) bool {
 // The repairs must leave a stream alone whose timestamps are correct, however sparse its video is.
 func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 	t.Parallel()
+	checkValidStreams(t, startsLongRun)
+}
+
+func TestValidStreamsKeepTheTimeOfLookaheadFrames(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "video, ", func(t *testing.T) { checkValidStreams(t, func([]media.Sample) bool { return false }) })
+}
+
+// checkValidStreams lets video[0] be presented early, with a copy at its own PTS, if mayMove reports true.
+func checkValidStreams(t *testing.T, mayMove func(video []media.Sample) bool) {
 	for seed := *firstSeed; seed < *firstSeed+5**seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 11))
@@ -112,7 +123,7 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 						pendingCopies = slices.DeleteFunc(pendingCopies, func(pts int64) bool { return pts == frame.PTS-offset })
 						continue
 					}
-					if expectedPTS := video[videoIndex].PTS; frame.PTS-offset < expectedPTS && startsLongRun(video[videoIndex:]) {
+					if expectedPTS := video[videoIndex].PTS; frame.PTS-offset < expectedPTS && mayMove(video[videoIndex:]) {
 						pendingCopies = append(pendingCopies, expectedPTS)
 					} else {
 						require.Equal(t, expectedPTS, frame.PTS-offset, "video, %s", description)
