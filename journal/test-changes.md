@@ -286,7 +286,7 @@ No scenario file changed. The checker and the report only gained rules and figur
 | Test | What had been lost |
 | --- | --- |
 | `TestRandomPublishersStayInSync` | The margin of 0.2 s for a jump of the video alone. The 20 default seeds pass it, and have it again. |
-| `TestDistantServersNoticeAFailedLinkAtItsFirstUse` | The limit of 1.5 s had become 1.7 s. It passed 500 of 500 runs at 1.5 s, and 110 of 150 at 1.45 s. |
+| `TestDistantServersNoticeAFailedLinkAtItsFirstUse` | The limit of 1.5 s had become 1.7 s. Before the relays returned, it passed 500 of 500 runs at 1.5 s, and 110 of 150 at 1.45 s. |
 | `TestLinkThatDropsOnlyLargePacketsFails` | A neighbor's failed link must be found without a late request. |
 | `TestLargeGOPOutlastsAStillScreen` | The input of the expected failure, 20 MiB in 200 frames. It passes. |
 | `make smoke` | `bench` now fetches from a segment's holder by default, which spares the reads between servers. The fault, overload and virtual tests never did. |
@@ -305,7 +305,7 @@ No scenario file changed. The checker and the report only gained rules and figur
 | Test | Why it stays so |
 | --- | --- |
 | `TestDividedPoolLeavesADegradedPath`, `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` | They run once, where a fix had to pass 10 and 8 runs. The first failed 1 of 50 runs at b1fa34d, and none of 50 after the fixes up to aa01b61. The second passed 200 of 200 at b1fa34d. The loops stay out, because they would multiply any rare failure. |
-| The tests of a failed link | Removed with the relays: one end is unready, where both had served all channels. A distant link's 1.5 s count from its first use instead of its failure. |
+| `TestDistantServersNoticeAFailedLinkAtItsFirstUse`, the distant case of `TestLinkThatDropsOnlyLargePacketsFails` | A distant link is probed only after unanswered traffic, so the 1.5 s count from its first use instead of its failure. The other tests of a failed link returned with the relays, with their original assertions. |
 | The audit's `interruptHandover` | A server has 6 minutes instead of 30 s to regain its shards, because its weight returns gradually. The audit was not run with either limit. |
 | `TestRandomPublishersStayInSync` | From seed 20 on, the margin for a video jump of over 10 s at a variable frame rate grows by the adjacent gap. Without that, 7 of 100 seeds fail, as before. |
 | `requireSameMedia`, `requirePresentationOrder` | A lookahead frame counts at the PTS of its copy, if that is over 0.9 s later. A video without gaps must still have no added frame. |
