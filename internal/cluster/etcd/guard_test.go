@@ -11,8 +11,10 @@ import (
 )
 
 // No supervisor stops the instance, as when it is slower than Raft's next batch.
+//
+// The test is not parallel. Another test's child process holds the new log's file lock between its fork and its
+// exec, and only a supervisor would start the instance again.
 func TestFailureWhileApplyingDoesNotEndTheProcess(t *testing.T) {
-	t.Parallel()
 	store, err := New(createSpecs(t, 1)[0].buildOptions())
 	require.NoError(t, err)
 	defer store.Close()
