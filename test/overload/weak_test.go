@@ -21,7 +21,7 @@ workers: [{name: runners, count: 1400, speed: [0.8, 1.2]}]
 events: [{at: 4s, action: add, target: streams, fraction: 2.5, ramp: 60s}]`
 
 // The server fails when the stores hold a whole retention. The test needs idle cores, so it is not parallel.
-// The target is not met yet, so it can fail; see journal/survivors.md.
+// It can fail on gaps in the lowest rendition; see journal/survivors.md.
 func TestSurvivorsCarryTheHighestAdmittedLoad(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("pass -overload to run this test")
