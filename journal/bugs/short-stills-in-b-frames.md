@@ -12,3 +12,8 @@
 
 The new test showed that a job repeated its previous picture instead of a segment's last one, if a lookahead frame was in its preroll. The decoder returns that frame last, and FFmpeg ends the stream at its PTS, so `fps` dropped the segment's last frame.
 After a long still screen that frame was mostly a repetition. A job with a preroll now appends a clone before `fps`.
+
+## Open: one still screen of under 4 s
+
+After one of 3.8 s whose picture is the first B-frame of a GOP, hls.js displays no frame for 3.8 s of motion; also in release 0.3.1. Its run spans less than 4 s, so it gets no lookahead frames.
+The cause in hls.js is not traced. The likely one is again a PTS long after its segment's end, which the expected failure `TestOneShortStillScreenKeepsPicturesNearTheirSegment` shows. A source without B-frames avoids it.

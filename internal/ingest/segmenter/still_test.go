@@ -170,6 +170,25 @@ func TestPauseDoesNotExtendTheKeyframeLimitOfLaterGOPs(t *testing.T) {
 	require.ErrorContains(t, checked.writeVideo(2*second+second/2, 500, 500), "keyframe interval is at least 15.03 s")
 }
 
+func requirePicturesNearTheirSegment(t *testing.T, checked *checkedSegmenter) {
+	for index, stream := range checked.streams {
+		info := checked.segments[index].Info
+		excess := slices.MaxFunc(stream.Video, media.ComparePTS).PTS - info.StartTicks - media.ConvertToTicks(info.Duration)
+		require.Less(t, excess, int64(3*second/2), "ticks from the end of segment %d to its highest PTS", index)
+	}
+}
+
+// See journal/bugs/short-stills-in-b-frames.md.
+func TestOneShortStillScreenKeepsPicturesNearTheirSegment(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "to its highest PTS", func(t *testing.T) {
+		for stillIndex := int64(3 * 61); stillIndex < 4*61; stillIndex++ {
+			checked, _ := sendInRealTime(t, newReorderedModel(stillIndex, 38*second/10))
+			requirePicturesNearTheirSegment(t, checked)
+		}
+	})
+}
+
 // Players skip media if a segment's pictures are presented much later than the playlist says.
 func TestShortStillScreensInSuccessionKeepPicturesNearTheirSegment(t *testing.T) {
 	t.Parallel()
@@ -183,11 +202,7 @@ func TestShortStillScreensInSuccessionKeepPicturesNearTheirSegment(t *testing.T)
 					audio, video := checked.listModelFrames()
 					require.Equal(t, len(frames), len(audio)+len(video), "frame count")
 					require.Len(t, listOffsets(audio, video[len(video)-20:]), 1)
-					for index, stream := range checked.streams {
-						info := checked.segments[index].Info
-						excess := slices.MaxFunc(stream.Video, media.ComparePTS).PTS - info.StartTicks - media.ConvertToTicks(info.Duration)
-						require.Less(t, excess, int64(3*second/2), "ticks from the end of segment %d to its highest PTS", index)
-					}
+					requirePicturesNearTheirSegment(t, checked)
 				})
 			}
 		}
