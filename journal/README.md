@@ -60,6 +60,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [bounded-matching](bounded-matching.md): a limit on the scheduler's CPU time
 - [simulated-cpu](simulated-cpu.md): showing a saturated server in the simulator
 - [storms](storms.md): where a gradual mass loss costs capacity, and a budget that looks ahead
+- [overload-runs](overload-runs.md): storms, uneven pools and server faults at full counts, against release 0.3.1
 - [uneven-pools](uneven-pools.md): letting slow and fast workers choose their segments
 - [scheduling-results](scheduling-results.md): the scheduler's figures before bundles
 - [shedding](shedding.md): the cut line
