@@ -70,3 +70,6 @@ Also excluded: the load tool's validity rules and the process's heap, which para
 
 After these changes the package passed 19 of 20 runs. `TestPoolThatWasBrieflySmallSurvivesItsDelegate` had one gap in 160p30, and then passed about 1,270 repeats, and 530 of its pause alone.
 The 400 with a timeline had no gap in 160p30 at all, and missed 720p60 only at the workers' pause. The cause is unknown; that assertion now names the seconds of the gaps.
+
+After the overload changes, `test/virtual` ran about 43 times on successive commits, each test in its own process. Two tests of degraded paths failed once each, on early commits; their later causes are in `bugs/`.
+Eight runs of the other packages, apart from the media tests and the simulator, had [one failure](bugs/log-lock-held-by-a-fork.md).
