@@ -66,7 +66,7 @@ paths:
           description: Answers 404 instead of creating the channel.
           schema: {type: boolean, default: false}
       requestBody:
-        description: An absent field keeps its value.
+        description: An absent field keeps its value. During an upgrade from 0.3, `latency_mode`, `record`, `playback_policy`, `ladder` and `max_bitrate` get 409 unless they have their defaults.
         content:
           application/json:
             schema:
@@ -75,7 +75,11 @@ paths:
                 viewers: {type: integer, minimum: 0, maximum: 1000000000, description: "Among equal priorities, channels with fewer viewers are shed first."}
                 priority: {type: integer, minimum: -1000000, maximum: 1000000, description: A higher value loses each rendition later.}
                 protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition. 409 during an upgrade from 0.2.}
-                latency_mode: {type: string, enum: [standard, low, default], description: "From the next broadcast on. `default` follows the servers' setting, as a new channel does. Any other value gets 409 during an upgrade from 0.3."}
+                latency_mode: {type: string, enum: [standard, low, default], description: "From the next broadcast on. `default` follows the servers' setting, as a new channel does."}
+                record: {type: boolean, description: "Records each broadcast. 409 without `archive.url`."}
+                playback_policy: {type: string, enum: [public, signed], description: "A signed channel's media needs a playback token."}
+                ladder: {type: string, description: "A ladder's name or `default`, from the next broadcast on. 400 if it does not exist."}
+                max_bitrate: {type: integer, minimum: 0, maximum: 1000000000, description: "Refuses a source above this many bits per second: at least 100000, or 0 for no limit."}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
                 stream_key: {type: string, pattern: '^[A-Za-z0-9_-][A-Za-z0-9_.~-]{7,127}$', description: "Generated if absent at creation. Choose a random one, since it is stored as an unsalted SHA-256. 409 if another channel has it."}
       responses:
@@ -794,7 +798,7 @@ components:
         accepts_parts: {type: boolean, description: The broadcast has low latency.}
     Channel:
       type: object
-      required: [name, id, viewers, priority, protected, disabled, live, latency_mode]
+      required: [name, id, viewers, priority, protected, disabled, live, latency_mode, record, playback_policy, ladder, max_bitrate]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         id: {type: string, description: Random; a recreated channel has another.}
@@ -804,6 +808,10 @@ components:
         disabled: {type: boolean}
         live: {type: boolean}
         latency_mode: {type: string, enum: [standard, low], description: "Of the next broadcast: the channel's own, or else the servers' setting."}
+        record: {type: boolean}
+        playback_policy: {type: string, enum: [public, signed]}
+        ladder: {type: string}
+        max_bitrate: {type: integer}
         stream_key: {type: string, description: Only in the response to the request that set it.}
         srt_passphrase: {type: string, description: "Comes with stream_key, and changes with it. The credential of encrypted SRT, whose stream ID is the channel's name."}
     ChannelDetail:
@@ -913,6 +921,10 @@ components:
               protected: {type: boolean}
               disabled: {type: boolean}
               latency_mode: {type: string, enum: [standard, low]}
+              record: {type: boolean}
+              playback_policy: {type: string, enum: [public, signed]}
+              ladder: {type: string}
+              max_bitrate: {type: integer}
               stream_key_sha256: {type: string}
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}

@@ -55,8 +55,7 @@ type Channel struct {
 	// Protected channels are shed only after every other channel has lost all but its lowest rendition.
 	Protected bool
 	Disabled  bool
-	// LatencyMode applies from the next broadcast on. It is empty if the channel follows the cluster's default.
-	LatencyMode LatencyMode
+	Features
 	// BanEndRevision is the revision at which the latest ban was lifted, or 0. Older objects stay hidden.
 	BanEndRevision int64
 	// KeyHash is the hexadecimal SHA-256 of the stream key.

@@ -53,22 +53,30 @@ func newChannelPutCommand(verb, summary string, putChannel putChannelFunction) *
 	priority := flags.Int("priority", 0, "channels with a higher priority lose each rendition later")
 	isProtected := flags.Bool("protected", false, "shed this channel only after all others have only their lowest rendition; --protected=false ends that")
 	latencyMode := flags.String("latency-mode", "", "`mode` from the next broadcast on: standard, low, or default for the servers' latency_mode")
+	isRecorded := flags.Bool("record", false, "record each broadcast to the servers' archive.url; --record=false ends that")
+	playbackPolicy := flags.String("playback-policy", "", "`policy` for viewers: public, or signed to require a playback token")
+	ladder := flags.String("ladder", "", "`name` of the ladder from the next broadcast on, or default")
+	maxBitrate := flags.Int("max-bitrate", 0, "refuse a source above this many `bits` per second; 0 for no limit")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
-		var update registry.ChannelUpdate
-		if flags.Changed("latency-mode") {
-			update.LatencyMode = new(channel.LatencyMode(*latencyMode))
-		}
-		if flags.Changed("protected") {
-			update.Protected = isProtected
-		}
-		if flags.Changed("viewers") {
-			update.Viewers = viewers
-		}
-		if flags.Changed("priority") {
-			update.Priority = priority
-		}
-		return putChannel(ctx, client, arguments[0], update)
+		return putChannel(ctx, client, arguments[0], registry.ChannelUpdate{
+			Viewers:        selectIfChanged(command, "viewers", viewers),
+			Priority:       selectIfChanged(command, "priority", priority),
+			Protected:      selectIfChanged(command, "protected", isProtected),
+			LatencyMode:    selectIfChanged(command, "latency-mode", (*channel.LatencyMode)(latencyMode)),
+			Record:         selectIfChanged(command, "record", isRecorded),
+			PlaybackPolicy: selectIfChanged(command, "playback-policy", (*channel.PlaybackPolicy)(playbackPolicy)),
+			Ladder:         selectIfChanged(command, "ladder", ladder),
+			MaxBitrate:     selectIfChanged(command, "max-bitrate", maxBitrate),
+		})
 	}, printChannel)
+}
+
+// selectIfChanged returns value if the command line has the flag, and otherwise nil.
+func selectIfChanged[T any](command *cobra.Command, flagName string, value *T) *T {
+	if command.Flags().Changed(flagName) {
+		return value
+	}
+	return nil
 }
 
 func newChannelSwitchCommand(verb, summary string, isDisabled bool) *cobra.Command {

@@ -49,6 +49,10 @@ func printChannelWithState(w io.Writer, channel admin.Channel, state string) {
 		channel.Name, state, channel.Viewers, channel.Priority, channel.Protected)
 	if channel.LatencyMode != "" { // Servers of release 0.3 have none.
 		fmt.Fprintf(w, "Latency mode\t%s\n", escapeText(string(channel.LatencyMode)))
+		fmt.Fprintf(w, "Record\t%t\nPlayback policy\t%s\nLadder\t%s\n", channel.Record, escapeText(string(channel.PlaybackPolicy)), escapeText(channel.Ladder))
+	}
+	if channel.MaxBitrate > 0 {
+		fmt.Fprintf(w, "Max bitrate\t%.2f Mbit/s\n", float64(channel.MaxBitrate)/1e6)
 	}
 	if channel.StreamKey != "" {
 		fmt.Fprintf(w, "Stream key\t%s (shown only now)\n", channel.StreamKey)

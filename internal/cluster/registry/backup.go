@@ -53,7 +53,10 @@ type RestoreResult struct {
 // CreateBackup returns the current registry.
 func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
-		backup := Backup{BackupVersion, time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
+		backup := Backup{
+			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
+			Pools: r.GetPools(), Tokens: r.mirror.listTokens(),
+		}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
 				settings := record.ChannelSettings
@@ -116,11 +119,6 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
-	if index := slices.IndexFunc(backup.Channels, func(s ChannelSettings) bool { return s.LatencyMode != "" }); index >= 0 {
-		if err := r.checkLatencyMode(backup.Channels[index].LatencyMode); err != nil {
-			return RestoreResult{}, err
-		}
-	}
 	var steps []func(*restoration)
 	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
@@ -128,6 +126,10 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
 	}
 	for _, settings := range backup.Channels {
+		settings.Features = settings.Normalize()
+		if err := r.checkFeatures(settings.Features); err != nil {
+			return RestoreResult{}, fmt.Errorf("channel %q: %w", settings.Name, err)
+		}
 		plan.channelNames[settings.Name] = true
 		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
 	}
@@ -234,6 +236,10 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 	}
 	if !s.RevivesDeleted && existing == nil && s.mayLackTombstones {
 		s.recordConflict("channel " + settings.Name + " may have been deleted since the backup, and needs skip_deleted=false (--revive)")
+		return
+	}
+	if s.checkLadder(settings.Ladder) != nil {
+		s.recordConflict("channel " + settings.Name + " has the unknown ladder " + settings.Ladder)
 		return
 	}
 	if s.isKeyTaken(settings) && !s.releaseKey(settings.KeyHash) {

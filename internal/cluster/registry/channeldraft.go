@@ -20,9 +20,7 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	assignIfSet(&settings.Priority, update.Priority)
 	assignIfSet(&settings.Protected, update.Protected)
 	assignIfSet(&settings.Disabled, update.Disabled)
-	if assignIfSet(&settings.LatencyMode, update.LatencyMode); settings.LatencyMode == channel.LatencyDefault {
-		settings.LatencyMode = ""
-	}
+	settings.Features = update.applyTo(settings.Features)
 	if update.StreamKey != nil {
 		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)
 		if !streamKeyPattern.MatchString(result.StreamKey) {
@@ -31,6 +29,11 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	}
 	if err := settings.validate(); err != nil {
 		return PutResult{}, err
+	}
+	if update.Ladder != nil {
+		if err := d.checkLadder(settings.Ladder); err != nil {
+			return PutResult{}, err
+		}
 	}
 	if d.isKeyTaken(settings) {
 		return PutResult{}, fmt.Errorf("%w: stream_key belongs to another channel", ErrConflict)

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"time"
@@ -40,7 +42,12 @@ type ChannelUpdate struct {
 	Disabled  *bool   `json:"disabled,omitempty"`
 	StreamKey *string `json:"stream_key,omitempty"`
 	// LatencyMode may also be channel.LatencyDefault.
-	LatencyMode *channel.LatencyMode `json:"latency_mode,omitempty"`
+	LatencyMode    *channel.LatencyMode    `json:"latency_mode,omitempty"`
+	Record         *bool                   `json:"record,omitempty"`
+	PlaybackPolicy *channel.PlaybackPolicy `json:"playback_policy,omitempty"`
+	// Ladder may also be channel.DefaultLadder.
+	Ladder     *string `json:"ladder,omitempty"`
+	MaxBitrate *int    `json:"max_bitrate,omitempty"`
 	// MustExist refuses to create the channel.
 	MustExist bool `json:"-"`
 	// Precondition is required to create a deleted channel again, to lift a ban and to change the key.
@@ -49,7 +56,7 @@ type ChannelUpdate struct {
 
 // isViewerCountOnly reports whether the update leaves the version of an existing channel unchanged.
 func (u ChannelUpdate) isViewerCountOnly() bool {
-	return u.Viewers != nil && u.Priority == nil && u.Protected == nil && u.Disabled == nil && u.StreamKey == nil && u.LatencyMode == nil && !u.Precondition.isSet()
+	return u.Viewers != nil && !u.Precondition.isSet() && reflect.DeepEqual(u, ChannelUpdate{Viewers: u.Viewers, MustExist: u.MustExist, Precondition: u.Precondition})
 }
 
 // PutResult is the outcome of PutChannel.
@@ -81,7 +88,7 @@ func (s ChannelSettings) validate() error {
 	if s.Priority < -maxPriority || s.Priority > maxPriority {
 		return fmt.Errorf("%w: priority of channel %.80q is %d, expected %d to %d", ErrInvalidArgument, s.Name, s.Priority, -maxPriority, maxPriority)
 	}
-	if err := s.LatencyMode.Validate(); s.LatencyMode != "" && err != nil {
+	if err := s.Features.Normalize().Validate(); err != nil {
 		return fmt.Errorf("%w: channel %.80q: %w", ErrInvalidArgument, s.Name, err)
 	}
 	return validateName("channel", s.Name)
@@ -103,10 +110,8 @@ func writeChannel[T any](ctx context.Context, r *Registry, name string, mutate f
 
 // PutChannel creates or updates a channel.
 func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUpdate) (PutResult, error) {
-	if mode := update.LatencyMode; mode != nil && *mode != channel.LatencyDefault {
-		if err := r.checkLatencyMode(*mode); err != nil {
-			return PutResult{}, err
-		}
+	if err := cmp.Or(update.rejectEmptyFeatures(), r.checkFeatures(update.applyTo(channel.Features{}))); err != nil {
+		return PutResult{}, err
 	}
 	errFull := r.checkSpace()
 	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
@@ -117,16 +122,6 @@ func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUp
 		}
 		return d.updateChannel(name, update)
 	})
-}
-
-// checkLatencyMode reports whether a channel may get its own mode.
-func (r *Registry) checkLatencyMode(mode channel.LatencyMode) error {
-	if err := mode.Validate(); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	} else if version := r.options.Format.GetVersion(); version < 4 {
-		return fmt.Errorf("%w: latency_mode needs format version 4, and the cluster has %d; upgrade every server first", ErrConflict, version)
-	}
-	return nil
 }
 
 func (r *Registry) checkSpace() error {

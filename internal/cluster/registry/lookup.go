@@ -29,8 +29,7 @@ type ChannelSettings struct {
 	Protected bool   `json:"protected,omitempty"`
 	Disabled  bool   `json:"disabled"`
 	KeyHash   string `json:"stream_key_sha256"`
-	// LatencyMode is set only from format version 4, because servers of release 0.3 drop it at an update.
-	LatencyMode channel.LatencyMode `json:"latency_mode,omitempty"`
+	channel.Features
 }
 
 func (c *channelRecord) exists() bool { return c != nil && c.DeletedAt.IsZero() }
@@ -51,7 +50,7 @@ func (c *channelRecord) getStamp() versionStamp {
 func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
-		KeyHash: c.KeyHash, LatencyMode: c.LatencyMode, BanEndRevision: c.marks.banEndRevision,
+		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision,
 	}
 }
 

@@ -59,6 +59,8 @@ type Options struct {
 	Format *wire.Format
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
 	IsStoreFull func() bool
+	// HasArchive says that channels may be recorded.
+	HasArchive bool
 }
 
 // Registry is one server's access to the registry. It is safe for concurrent use while Run runs.

@@ -22,7 +22,11 @@ type Channel struct {
 	Disabled  bool   `json:"disabled"`
 	Live      bool   `json:"live"`
 	// LatencyMode is that of the next broadcast: the channel's own, or else the cluster's default.
-	LatencyMode channel.LatencyMode `json:"latency_mode"`
+	LatencyMode    channel.LatencyMode    `json:"latency_mode"`
+	Record         bool                   `json:"record"`
+	PlaybackPolicy channel.PlaybackPolicy `json:"playback_policy"`
+	Ladder         string                 `json:"ladder"`
+	MaxBitrate     int                    `json:"max_bitrate"` // Bits per second; 0 for no limit.
 	// StreamKey and SRTPassphrase are present only in the response to the request that set the key.
 	StreamKey     string `json:"stream_key,omitempty"`
 	SRTPassphrase string `json:"srt_passphrase,omitempty"`
@@ -62,7 +66,12 @@ func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
 	if streamKey != "" && h.derivePassphrase != nil {
 		passphrase = h.derivePassphrase(c)
 	}
-	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Protected, c.Disabled, h.isLive(c), cmp.Or(c.LatencyMode, h.latencyMode, channel.LatencyStandard), streamKey, passphrase}
+	return Channel{
+		Name: c.Name, ID: c.ID.String(), Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled, Live: h.isLive(c),
+		LatencyMode: cmp.Or(c.LatencyMode, h.latencyMode, channel.LatencyStandard), Record: c.Record,
+		PlaybackPolicy: cmp.Or(c.PlaybackPolicy, channel.PlaybackPublic), Ladder: cmp.Or(c.Ladder, channel.DefaultLadder), MaxBitrate: c.MaxBitrate,
+		StreamKey: streamKey, SRTPassphrase: passphrase,
+	}
 }
 
 func (h *Handler) putChannel(r *http.Request) (int, any, error) {
@@ -83,9 +92,9 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	status := http.StatusOK
 	if result.IsCreated {
 		status = http.StatusCreated
-	} else if update.Disabled != nil || update.Protected != nil || update.StreamKey != nil {
+	} else if update.Disabled != nil || update.Protected != nil || update.StreamKey != nil || update.PlaybackPolicy != nil || update.Record != nil {
 		h.logChange(r, "channel updated", "channel", result.Channel.Name, "disabled", result.Channel.Disabled,
-			"protected", result.Channel.Protected, "has_new_key", update.StreamKey != nil)
+			"protected", result.Channel.Protected, "signed", result.Channel.IsSigned(), "record", result.Channel.Record, "has_new_key", update.StreamKey != nil)
 	}
 	return status, versionedBody{result.Version, h.convertChannel(result.Channel, result.StreamKey)}, nil
 }
