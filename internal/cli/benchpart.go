@@ -110,6 +110,7 @@ func newBenchPartCommand() *cobra.Command {
 	command.Flags().StringVar(&coordinator, "coordinator", "", "the --listen `address` of the run")
 	_ = command.MarkFlagRequired("coordinator") // Fails only for an undefined flag.
 	access.addFlags(command)
+	addProfileFlag(command)
 	return command
 }
 

@@ -21,6 +21,7 @@ func newServerCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	loadConfig := addConfigFlags(command)
+	addProfileFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		configuration, err := loadConfig()
 		if err != nil {

@@ -92,12 +92,16 @@ func (w *Worker) runEncode(ctx context.Context, a *attempt, jobEncoder encoder.E
 
 // prepareAttempt fetches the inputs and waits for a slot.
 func (w *Worker) prepareAttempt(ctx context.Context, a *attempt) (inputs [][]byte, err error) {
+	start := time.Now()
 	for index, ref := range a.grant.ListInputs() {
 		data, err := w.fetchInput(ctx, a, index, ref.Size)
 		if err != nil {
 			return nil, fmt.Errorf("fetch input %d: %w", index, err)
 		}
 		inputs = append(inputs, data)
+	}
+	if w.options.OnFetch != nil {
+		w.options.OnFetch(time.Since(start))
 	}
 
 	w.mutex.Lock()

@@ -38,8 +38,9 @@ type Options struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	Proxy       func(*http.Request) (*url.URL, error)
 	TLSConfig   *tls.Config
-	// OnAssignment and OnUpload observe the worker. They are called concurrently and must not block.
+	// OnAssignment, OnFetch and OnUpload observe the worker. They are called concurrently and must not block.
 	OnAssignment func(Assignment)
+	OnFetch      func(time.Duration) // Receives the time that an attempt needed to download its inputs.
 	OnUpload     func(Upload)
 	// OnRefusal is called each time that the cluster refuses the worker as quarantined, or its pool as disabled.
 	OnRefusal func()

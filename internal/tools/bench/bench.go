@@ -37,11 +37,13 @@ type run struct {
 	meter        usageMeter
 	parts        []*rpc.Client
 	firstError   sync.Once
+	stoppedAt    time.Duration // 0 unless the run ended before its plan.
 	// pendingEvents holds, by part, the worker events that the next exchange delivers.
 	pendingEvents []part.WorkerEvents
 }
 
 // Run executes a plan. An error means that there is no result; see Result.Err for the verdict.
+// If ctx ends after time 0, the result covers the time until then, and is at best invalid.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -63,10 +65,13 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := r.startParts(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.followPlan(ctx); err != nil {
+	if err := r.followPlan(ctx); ctx.Err() != nil {
+		r.stoppedAt = max(r.clock.Now().Truncate(time.Second), time.Second)
+		r.printf("stopping; a second signal discards the report")
+	} else if err != nil {
 		return nil, err
 	}
-	return r.collectResult(ctx)
+	return r.collectResult(context.WithoutCancel(ctx))
 }
 
 func (r *run) printf(format string, arguments ...any) {
@@ -134,7 +139,7 @@ func (r *run) followPlan(ctx context.Context) error {
 			if !r.clock.SleepUntil(ctx, r.clock.Now()+exchangeInterval) {
 				return context.Cause(ctx)
 			}
-			coverage, err := r.exchangeEvents(ctx)
+			coverage, err := r.exchangeEvents(context.WithoutCancel(ctx)) // An abandoned exchange would lose events.
 			if err != nil {
 				return err
 			}

@@ -118,9 +118,16 @@ func (r *run) collectResult(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.stoppedAt > 0 {
+		results[0].Totals.Truncate(r.stoppedAt)
+		r.meter.usage.To = max(r.meter.usage.From, min(r.meter.usage.To, r.stoppedAt))
+	}
 	result := r.buildResult(results[0].Totals, verdict)
+	if r.stoppedAt > 0 {
+		result.addInvalidReason("the run was stopped after %v", r.stoppedAt)
+	}
 	for index := range results {
-		result.addHealth(index, results[index].Health, r.options.Plan.Duration+part.TailDuration)
+		result.addHealth(index, results[index].Health, cmp.Or(r.stoppedAt, r.options.Plan.Duration+part.TailDuration))
 	}
 	result.checkCoverage(results[0].Totals)
 	result.checkRefusals(r.options.AllowsRefusals)

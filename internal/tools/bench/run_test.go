@@ -1,6 +1,8 @@
 package bench_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -15,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -55,6 +58,10 @@ func runBench(t *testing.T, arguments ...string) *bench.Result {
 	require.Positive(t, result.ServerCPUMsPerSegment)
 	require.Positive(t, result.ServerSentMBPerSegment)
 	require.Len(t, result.Faults, 1)
+	for _, phase := range []report.Phase{report.PhaseSave, report.PhaseQueue, report.PhaseFetch, report.PhaseEncode, report.PhaseResult, report.PhaseTotal} {
+		require.Positive(t, result.Phases[phase].Count, phase)
+	}
+	require.NotEmpty(t, result.Phases[report.PhaseSave].ByServer)
 	return &result
 }
 
@@ -91,4 +98,40 @@ func TestRunOnARunningClusterWithTLS(t *testing.T) {
 	page, err := cluster.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
 	require.NoError(t, err)
 	require.Empty(t, page.Channels)
+}
+
+type writerFunc func([]byte)
+
+func (w writerFunc) Write(data []byte) (int, error) {
+	w(data)
+	return len(data), nil
+}
+
+func TestStoppedRunWritesItsReport(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	scenarioPath, reportPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, "report.json")
+	text := "{duration: 1h, load: 0.3, channels: [{name: streams, count: 6}], workers: [{name: runners, count: 12}]}"
+	require.NoError(t, os.WriteFile(scenarioPath, []byte(text), 0o600))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	command := cli.NewRootCommand()
+	command.SetOut(t.Output())
+	command.SetErr(writerFunc(func(line []byte) {
+		if bytes.Contains(line, []byte("segments checked")) && !bytes.Contains(line, []byte("results 0,")) {
+			stop()
+		}
+	}))
+	command.SetArgs([]string{"bench", scenarioPath, "--report", reportPath, "--payload-scale", "0.01", "--data-dir", directory})
+	require.ErrorContains(t, command.ExecuteContext(ctx), "the run was stopped after")
+
+	data, err := os.ReadFile(reportPath)
+	require.NoError(t, err)
+	var result bench.Result
+	require.NoError(t, json.Unmarshal(data, &result))
+	require.Empty(t, result.Violations)
+	require.Equal(t, "invalid", result.Verdict)
+	require.Positive(t, result.Coverage.SegmentCount)
+	require.Len(t, result.Timeline, int(result.DurationSeconds))
+	require.Less(t, result.DurationSeconds, 3600.0)
 }

@@ -184,6 +184,11 @@ func (ch *channel) buildOutcome(s *segment) history.SegmentOutcome {
 		if accepted := slices.IndexFunc(e.workerEvents, workerEvent.isAccepted); accepted >= 0 {
 			outcome.Entries[index].ResultAt = e.workerEvents[accepted].start
 		}
+		for _, event := range e.workerEvents {
+			if assignedAt := &outcome.Entries[index].AssignedAt; !event.isResult && (*assignedAt == 0 || event.start < *assignedAt) {
+				*assignedAt = event.start
+			}
+		}
 	}
 	return outcome
 }

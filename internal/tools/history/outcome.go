@@ -47,6 +47,8 @@ type EntryOutcome struct {
 	ListedAt time.Duration // First sight in the playlist; 0 if Unobserved.
 	// ResultAt is the start of the accepted result upload; 0 if it is not known.
 	ResultAt time.Duration
+	// AssignedAt is when a worker first received the job; 0 if it is not known.
+	AssignedAt time.Duration
 }
 
 // Violation is evidence that a promise was broken.

@@ -55,6 +55,8 @@ func (a *Accumulator) Record(event history.Event) {
 		a.totals.UploadAttemptCount++
 		if !event.IsAcknowledged() {
 			a.totals.FailedUploadCounts[event.Status]++
+		} else {
+			a.totals.Phases.ensureHistogram(PhaseSave, event.Server).add(event.End - event.Start)
 		}
 	case history.ViewerStall:
 		if event.Weight == 0 {
@@ -139,6 +141,9 @@ func (t *Totals) addLatencies(outcome *history.SegmentOutcome) {
 		t.SourcePublish.add(outcome.ListedAt - outcome.UploadedAt)
 	}
 	for index, entry := range outcome.Entries {
+		if entry.AssignedAt > 0 {
+			t.Phases.ensureHistogram(PhaseQueue, "").add(entry.AssignedAt - outcome.SavedAt)
+		}
 		if entry.State != history.Published {
 			continue
 		}

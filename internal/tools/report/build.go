@@ -136,6 +136,7 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		ServerCPUMsPerSegment:  divide(usage.CPUTime.Seconds()*1000, float64(totals.sumSeconds(from, to).SegmentCount)),
 		ServerSentMBPerSegment: divide(float64(usage.SentBytes)/1e6, float64(totals.sumSeconds(from, to).SegmentCount)),
 		ServerRSSMBMax:         float64(usage.MaxRSSBytes) / 1e6,
+		Phases:                 totals.buildPhaseFigures(),
 		UploadAttemptCount:     totals.UploadAttemptCount,
 		FailedUploadsByStatus:  totals.FailedUploadCounts,
 		Verification:           buildVerification(totals.WorkerFaults),

@@ -70,6 +70,8 @@ type ClusterFigures struct {
 	ServerSentMBPerSegment float64 `json:"server_sent_mb_per_segment"`
 	ServerRSSMBMax         float64 `json:"server_rss_mb_max"`
 
+	Phases map[Phase]PhaseFigures `json:"phases_ms"`
+
 	UploadAttemptCount    int64            `json:"upload_attempts"`
 	FailedUploadCount     int64            `json:"failed_upload_attempts"`
 	FailedUploadsByStatus map[int]int64    `json:"failed_upload_attempts_by_status"`

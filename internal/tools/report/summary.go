@@ -78,6 +78,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		rendition := r.Renditions[name]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\n", name, rendition.Published, rendition.Shed, rendition.Missed, rendition.Unobserved, rendition.PublishMsP99)
 	}
+	if r.ClusterFigures != nil {
+		r.writePhases(table)
+	}
 	if err := table.Flush(); err != nil {
 		return err
 	}

@@ -70,6 +70,7 @@ type Totals struct {
 	RenditionPublish  []Histogram
 	ResultListing     Histogram
 	ViewerDelay       Histogram
+	Phases            PhaseHistograms
 	MaxAppendInterval time.Duration
 	StallSeconds      float64
 	LowestGapCount    int64 // Gaps of the lowest rendition, except around a failure of the channel's owner.
@@ -89,6 +90,7 @@ func newTotals(renditionNames []string, duration time.Duration) *Totals {
 		SourcePublish:      Histogram{},
 		ResultListing:      Histogram{},
 		ViewerDelay:        Histogram{},
+		Phases:             PhaseHistograms{},
 		FailedUploadCounts: map[int]int64{},
 	}
 	for index := range t.Seconds {
@@ -115,6 +117,7 @@ func (t *Totals) Merge(part *Totals) error {
 	addCounts(t.SourcePublish, part.SourcePublish)
 	addCounts(t.ResultListing, part.ResultListing)
 	addCounts(t.ViewerDelay, part.ViewerDelay)
+	t.Phases.merge(part.Phases)
 	addCounts(t.FailedUploadCounts, part.FailedUploadCounts)
 	t.MaxAppendInterval = max(t.MaxAppendInterval, part.MaxAppendInterval)
 	t.StallSeconds += part.StallSeconds
@@ -126,6 +129,12 @@ func (t *Totals) Merge(part *Totals) error {
 		t.Faults = slices.Clone(part.Faults)
 	}
 	return nil
+}
+
+// Truncate removes the seconds from duration on, for a run that was stopped.
+func (t *Totals) Truncate(duration time.Duration) {
+	t.Duration = min(t.Duration, duration)
+	t.Seconds = t.Seconds[:(t.Duration+time.Second-1)/time.Second]
 }
 
 func (s *SecondTotals) add(other SecondTotals) {

@@ -7,6 +7,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
@@ -20,9 +21,10 @@ const (
 
 // timerEncoder takes as long as the plan says, without using the CPU.
 type timerEncoder struct {
-	plan   *scenario.Plan
-	worker *scenario.Worker
-	clock  *runclock.Clock
+	plan    *scenario.Plan
+	worker  *scenario.Worker
+	clock   *runclock.Clock
+	onPhase func(report.Phase, string, time.Duration)
 }
 
 // Encode implements encoder.Encoder. Each worker salts its results, so that two results of one job
@@ -38,6 +40,7 @@ func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
+			e.onPhase(report.PhaseEncode, "", end-start)
 			return e.generateResults(request), nil
 		case <-ticker.C:
 			request.ReportProgress(e.plan.CountEncodedPixels(e.worker, start, e.clock.Now()) / float64(pixelCount))

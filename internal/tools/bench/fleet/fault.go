@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
@@ -19,8 +20,11 @@ type faultRecord struct {
 }
 
 func (r *faultRecord) observeUpload(upload worker.Upload) {
-	if isAccepted := upload.Status == http.StatusCreated || upload.Status == http.StatusAccepted; isAccepted && r.planned.Wrong.Contains(r.options.Clock.Convert(upload.Start)) {
-		r.wrongResultCount.Add(1)
+	if upload.Status == http.StatusCreated || upload.Status == http.StatusAccepted {
+		r.options.OnPhase(report.PhaseResult, upload.Server, upload.End.Sub(upload.Start))
+		if r.planned.Wrong.Contains(r.options.Clock.Convert(upload.Start)) {
+			r.wrongResultCount.Add(1)
+		}
 	}
 	if r.options.OnUpload != nil {
 		r.options.OnUpload(upload)

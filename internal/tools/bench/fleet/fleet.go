@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
@@ -39,6 +40,7 @@ type Options struct {
 	// The callbacks are called concurrently, and must not block.
 	OnAssignment func(worker.Assignment)
 	OnUpload     func(worker.Upload)
+	OnPhase      func(phase report.Phase, server string, duration time.Duration) // Optional.
 	// OnError receives the error of a worker that stopped before its planned exit.
 	OnError func(error)
 	// Recorder is optional. It receives each history.WorkerFault.
@@ -55,6 +57,9 @@ type Fleet struct {
 func New(options Options) (*Fleet, error) {
 	if options.Plan == nil || options.Clock == nil || options.OnError == nil || options.PayloadScale <= 0 {
 		return nil, errors.New("fleet needs a Plan, a Clock, OnError and a positive PayloadScale")
+	}
+	if options.OnPhase == nil {
+		options.OnPhase = func(report.Phase, string, time.Duration) {}
 	}
 	return &Fleet{options: options}, nil
 }
@@ -110,12 +115,13 @@ func (f *Fleet) runWorker(ctx context.Context, planned *scenario.Worker, onJoin 
 		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig,
 		Name: options.NamePrefix + planned.Name, Slots: planned.Slots, DialContext: network.DialContext,
 		OnAssignment: options.OnAssignment, OnUpload: fault.observeUpload, OnRefusal: fault.observeRefusal,
+		OnFetch: func(duration time.Duration) { options.OnPhase(report.PhaseFetch, "", duration) },
 		NewEncoder: func(settings encoder.Settings) (encoder.Encoder, error) {
 			if settings.Kind != encoder.KindSynthetic {
 				return nil, fmt.Errorf("the load tool needs encoder.kind %s", encoder.KindSynthetic)
 			}
 			onJoin()
-			return &timerEncoder{plan: options.Plan, worker: planned, clock: options.Clock}, nil
+			return &timerEncoder{plan: options.Plan, worker: planned, clock: options.Clock, onPhase: options.OnPhase}, nil
 		},
 	})
 	if err != nil {
