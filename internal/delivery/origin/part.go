@@ -53,12 +53,8 @@ func (o *Origin) findChunk(ctx context.Context, piece timeline.Piece) (timeline.
 	}
 	defer last.Release()
 	chunks, err := piece.Object.ListChunks(last.Bytes())
-	offset := piece.Offset
-	for _, chunk := range chunks {
-		if offset >= 0 && offset+piece.Size <= chunk.DataSize {
-			return timeline.Piece{Object: chunk.Object, Offset: offset, Size: piece.Size}, nil
-		}
-		offset -= chunk.DataSize
+	if chunk, isFound := object.NarrowChunk(chunks, piece.Offset, piece.Size); isFound {
+		return timeline.Piece{Object: chunk.Object, Offset: chunk.Offset, Size: chunk.DataSize}, nil
 	}
 	return piece, err
 }

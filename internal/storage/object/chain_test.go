@@ -50,6 +50,30 @@ func TestEveryChunkCompletesARefOfTheBytesSoFar(t *testing.T) {
 	}
 }
 
+func TestTracksShareChunksAndHaveTheirOwnRefs(t *testing.T) {
+	store := chunkStore{revisions: []int64{10, 20, 30}, contents: map[object.Ref][]byte{}}
+	var chain object.Chain
+	require.NoError(t, chain.ExtendTracks([]byte("aBBccc"), []int{1, 2, 3}, store.writeChunk))
+	require.NoError(t, chain.ExtendTracks([]byte("ddEf"), []int{2, 1, 1}, store.writeChunk))
+	require.NoError(t, chain.ExtendTracks([]byte("ghh"), []int{1, 0, 2}, store.writeChunk))
+	keys := map[object.Key]bool{}
+	for track, expected := range []string{"addg", "BBE", "cccfhh"} {
+		ref := chain.GetTrackRef(track)
+		keys[ref.Key], keys[ref.GetLastChunk().Key] = true, true
+		chunks, err := ref.ListChunks(store.contents[ref.GetLastChunk()])
+		require.NoError(t, err)
+		var joined []byte
+		for offset := range ref.Size {
+			chunk, isFound := object.NarrowChunk(chunks, offset, 1)
+			require.True(t, isFound)
+			joined = append(joined, store.contents[chunk.Object][chunk.Offset])
+		}
+		require.Equal(t, expected, string(joined))
+		require.Equal(t, object.ComputeChecksum(joined), ref.Checksum)
+	}
+	require.Len(t, keys, 5, "three tracks and two last chunks")
+}
+
 func TestInventedChainedRefIsRefused(t *testing.T) {
 	store := chunkStore{revisions: []int64{10, 20}, contents: map[object.Ref][]byte{}}
 	var chain object.Chain
@@ -60,6 +84,7 @@ func TestInventedChainedRefIsRefused(t *testing.T) {
 	for name, change := range map[string]func(*object.Ref){
 		"revision after a ban": func(ref *object.Ref) { ref.Revision, ref.Tail.RevisionOffset = 20, 0 },
 		"other channel":        func(ref *object.Ref) { ref.Channel++ },
+		"other track":          func(ref *object.Ref) { ref.Tail.Track++ },
 		"smaller size":         func(ref *object.Ref) { ref.Size-- },
 		"larger size":          func(ref *object.Ref) { ref.Size++ },
 	} {

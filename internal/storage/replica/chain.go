@@ -32,13 +32,13 @@ func (r *Replica) joinChunks(ref object.Ref, class streamClass) (*buffer.Buffer,
 		group.Go(func() error {
 			content, err := r.readObject(r.ctx, chunk.Object, class)
 			if err == nil {
-				copy(destination, content.Bytes())
+				copy(destination, content.Bytes()[chunk.Offset:])
 				content.Release()
 			}
 			return err
 		})
 	}
-	copy(rest, last.Bytes())
+	copy(rest, last.Bytes()[chunks[len(chunks)-1].Offset:])
 	if err = group.Wait(); err == nil && object.ComputeChecksum(joined.Bytes()) != ref.Checksum {
 		err = fmt.Errorf("%w: chunks do not have checksum %x", ErrNotFound, ref.Checksum)
 	}
