@@ -1033,6 +1033,7 @@ components:
             has_economy: {type: boolean, description: The planned order starts with economy settings.}
             protected_channel_count: {type: integer, description: Live protected channels.}
             economy_channel_count: {type: integer, description: Live channels that are encoded with economy settings.}
+            slow_channel_count: {type: integer, description: Live channels that idle capacity encodes with slow settings.}
             rendition: {type: string, description: All higher renditions are shed on every channel. Absent if nothing is shed.}
             shed_share: {type: number, description: The part of that rendition's demand that is shed.}
             priority: {type: integer, description: Of the highest-ranked channels that lose it; no meaning if `shed_share` is 0 or 1.}

@@ -88,13 +88,9 @@ func (c *Calibration) measureFFmpeg(ctx context.Context, coreCount int) (result 
 	if err != nil {
 		return result, err
 	}
-	buildOwnCommand := func(isEconomy bool) func(string) []string {
-		outputs := append([]media.Output{}, outputs...)
-		for index := range outputs {
-			outputs[index].Effort = media.SelectEffort(isEconomy)
-		}
+	buildOwnCommand := func(effort media.Effort) func(string) []string {
 		return func(outputDirectory string) []string {
-			return e.BuildContinuousCommand(clipPath, c.Info.Format, outputs, 1, outputDirectory)
+			return e.BuildContinuousCommand(clipPath, c.Info.Format, media.WithEffort(outputs, effort), 1, outputDirectory)
 		}
 	}
 	for _, variant := range []struct {
@@ -106,8 +102,8 @@ func (c *Calibration) measureFFmpeg(ctx context.Context, coreCount int) (result 
 		{&result.Reference, int(math.Ceil(float64(coreCount) / 2)), func(outputDirectory string) []string {
 			return reference.BuildCommand(ffmpeg.DefaultProgram, clipPath, c.Info.Format, outputs, outputDirectory)
 		}},
-		{&result.Full, coreCount, buildOwnCommand(false)},
-		{&result.Economy, coreCount, buildOwnCommand(true)},
+		{&result.Full, coreCount, buildOwnCommand(media.EffortFull)},
+		{&result.Economy, coreCount, buildOwnCommand(media.EffortEconomy)},
 		{&result.Decode, coreCount, func(string) []string {
 			return []string{ffmpeg.DefaultProgram, "-v", "error", "-nostdin", "-threads", "1", "-i", clipPath, "-an", "-f", "null", "-"}
 		}},

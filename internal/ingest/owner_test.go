@@ -60,7 +60,7 @@ func (r *ownerRouter) ReportSessions(_ context.Context, reports []timeline.Repor
 func (r *ownerRouter) AppendSource(ctx context.Context, source timeline.Source) (receipt timeline.Receipt, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	_, records, err := r.log.ProposeSource(source, monotonic.Now(), func([]media.Output) job.Selection { return job.Selection{} })
+	_, records, err := r.log.ProposeSource(source, monotonic.Now(), func([]media.Output, bool) job.Selection { return job.Selection{} })
 	if err == nil {
 		receipt, err = r.Router.AppendSource(ctx, source)
 	}

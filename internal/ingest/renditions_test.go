@@ -37,7 +37,7 @@ func transcodeSegments(t *testing.T, server *testServer) (*timeline.Channel, [][
 	log, segments := timeline.NewChannel(&timeline.Settings{Ladder: renditionLadder}, 1), server.getSegments()
 	results := make([][][]byte, len(renditionLadder))
 	for index, source := range server.getState().saved {
-		receipt, records, err := log.ProposeSource(source, 0, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
+		receipt, records, err := log.ProposeSource(source, 0, func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} })
 		require.NoError(t, err)
 		for _, record := range records {
 			require.NoError(t, log.Apply(&record, timeline.Commit{}))

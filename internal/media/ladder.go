@@ -89,15 +89,16 @@ type Effort uint8
 const (
 	EffortFull    Effort = iota
 	EffortEconomy        // Cheaper settings, which need more bitrate for the same quality.
-	EffortSlow           // About four times the CPU time, for less bitrate.
+	EffortSlow           // About twice the CPU time, for less bitrate.
 )
 
-// SelectEffort returns EffortEconomy or EffortFull.
-func SelectEffort(isEconomy bool) Effort {
-	if isEconomy {
-		return EffortEconomy
+// WithEffort returns a copy of outputs in which each has effort.
+func WithEffort(outputs []Output, effort Effort) []Output {
+	outputs = slices.Clone(outputs)
+	for index := range outputs {
+		outputs[index].Effort = effort
 	}
-	return EffortFull
+	return outputs
 }
 
 // CodeFields implements wire.Message.

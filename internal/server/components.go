@@ -125,7 +125,7 @@ func (s *server) buildScheduling() (err error) {
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
-		HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
+		GetEfforts: s.getEfforts, HasClusterStatus: func() bool { return s.controller.HasStatus() },
 		IsProtected: func(id channel.ID) bool {
 			settings, _ := s.registry.GetChannel(id)
 			return settings.Protected
@@ -173,8 +173,12 @@ func (s *server) buildShards() (err error) {
 	return nil
 }
 
-func (s *server) hasEconomy() bool {
-	return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy
+func (s *server) getEfforts() shedding.Efforts {
+	settings, isFFmpeg := &s.config.Encoder, s.config.Encoder.Kind == encoder.KindFFmpeg
+	return shedding.Efforts{
+		HasEconomy: isFFmpeg && settings.Economy,
+		HasSlow:    isFFmpeg && settings.Slow && settings.FFmpeg.Preset == ffmpeg.DefaultPreset && s.format.GetVersion() >= 4,
+	}
 }
 
 func (s *server) buildHandlers() (err error) {

@@ -74,7 +74,8 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	}
 	status.CutLine = admin.CutLine{
 		IsProtected: load.Line.Rank.IsProtected, Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
-		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount, HasEconomy: s.hasEconomy(),
+		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount, SlowChannelCount: load.SlowChannelCount,
+		HasEconomy: s.getEfforts().HasEconomy,
 		Bottleneck: string(load.Bottleneck),
 	}
 	if rendition := load.Line.FindRendition(s.config.Ladder); rendition > 0 {

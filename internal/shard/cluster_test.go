@@ -174,7 +174,7 @@ func (c *testCluster) IsDeleted(_ context.Context, id channel.ID) (bool, error) 
 	return !isKnown, nil
 }
 
-func (c *testCluster) SelectJobs(channel.Channel, media.Ladder, media.SegmentInfo, []media.Output) job.Selection {
+func (c *testCluster) SelectJobs(channel.Channel, media.Ladder, media.SegmentInfo, []media.Output, bool) job.Selection {
 	return job.Selection{Count: 3}
 }
 

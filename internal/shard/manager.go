@@ -38,7 +38,7 @@ var ErrNotOwner = errors.New("server does not own the channel's shard")
 
 // Dispatcher runs the jobs of the owned shards. Its methods must not block or call the Manager.
 type Dispatcher interface {
-	SelectJobs(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output) job.Selection
+	SelectJobs(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection
 	AddJob(newJob job.Job)
 	CloseJob(id job.ID)
 	// RemoveChannel says that this server expects no more segments of the channel.

@@ -142,8 +142,8 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 }
 
 func (m *Manager) newJobSelector(settings channel.Channel, info media.SegmentInfo) timeline.SelectFunc {
-	return func(outputs []media.Output) job.Selection {
-		return m.options.Dispatcher.SelectJobs(settings, m.options.Settings.Ladder, info, outputs)
+	return func(outputs []media.Output, isStreamed bool) job.Selection {
+		return m.options.Dispatcher.SelectJobs(settings, m.options.Settings.Ladder, info, outputs, isStreamed)
 	}
 }
 

@@ -24,7 +24,8 @@ const (
 )
 
 // SelectFunc decides on the jobs of a new segment.
-type SelectFunc func(outputs []media.Output) job.Selection
+// isStreamed is set if their jobs are fed part by part, and so must keep up with real time.
+type SelectFunc func(outputs []media.Output, isStreamed bool) job.Selection
 
 // ProposeSource decides on an uploaded segment. For a new segment it calls selectJobs and returns
 // records, and the receipt is valid once they are committed; a retry gets a receipt only.
@@ -88,7 +89,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 func (c *Channel) newSourceRecord(record *sourceRecord, now time.Duration, selectJobs SelectFunc) Record {
 	if record.resultTimeout = c.computeResultTimeout(&record.Source, now); c.open != nil && c.open.variants != nil { // Its jobs are running.
 		record.variants, record.outputCount, record.selectedCount = new(variantParts), c.open.outputCount, c.open.selectedCount
-		record.isEconomy, record.isProtected = c.open.isEconomy, c.open.isProtected
+		record.effort, record.isProtected = c.open.effort, c.open.isProtected
 	} else {
 		c.selectOutputs(record, selectJobs)
 	}
@@ -97,10 +98,10 @@ func (c *Channel) newSourceRecord(record *sourceRecord, now time.Duration, selec
 
 func (c *Channel) selectOutputs(record *sourceRecord, selectJobs SelectFunc) {
 	if outputs := c.fitLadder(record.Broadcast, &record.Info); len(outputs) > 0 {
-		selection := selectJobs(outputs)
+		selection := selectJobs(outputs, record.variants != nil)
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		c.extendTiming(record, selection.Extension)
-		record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
+		record.effort, record.isProtected = selection.Effort, selection.IsProtected
 	}
 }
 

@@ -77,7 +77,7 @@ func (c *Channel) listSelectedOutputs(s *sourceRecord) []media.Output {
 	outputs = outputs[:min(s.selectedCount, len(outputs))]
 	for rendition, output := range outputs {
 		outputs[rendition] = c.limitBitrate(output, &s.Info)
-		outputs[rendition].Effort = media.SelectEffort(s.isEconomy)
+		outputs[rendition].Effort = s.effort
 	}
 	return outputs
 }

@@ -72,7 +72,7 @@ func (o *owner) newSource(broadcast string, index int64) Source {
 }
 
 func (o *owner) upload(source Source, selectedCount int) (Receipt, error) {
-	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output) job.Selection { return job.Selection{Count: selectedCount} })
+	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output, bool) job.Selection { return job.Selection{Count: selectedCount} })
 	o.commit(records)
 	return receipt, err
 }
@@ -266,7 +266,7 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 
 func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
 	o := newOwner(t)
-	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output) job.Selection { return job.Selection{Count: 1} })
+	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output, bool) job.Selection { return job.Selection{Count: 1} })
 	require.NoError(t, err)
 	for _, record := range records {
 		require.NoError(t, o.Apply(&record, Commit{SentAt: o.now - 25*time.Second, ConfirmedAt: o.now}))

@@ -57,8 +57,9 @@ type sourceRecord struct {
 	Source
 	outputCount   int // The renditions below this index apply to the source's format.
 	selectedCount int // The renditions below this index have a job; the other outputs are shed.
-	// isEconomy and isProtected are those of the job.Selection.
-	isEconomy, isProtected bool
+	// effort and isProtected are those of the job.Selection.
+	effort      media.Effort
+	isProtected bool
 	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
 	// KindDue nor KindRelease: such a segment's entries are listed at once.
 	resultTimeout time.Duration
@@ -115,7 +116,7 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 	wire.Int(codec, &s.outputCount)
 	wire.Int(codec, &s.selectedCount)
 	if codec.Version() >= 2 {
-		wire.Bool(codec, &s.isEconomy)
+		codeEffort(&s.effort, codec)
 		wire.Bool(codec, &s.isProtected)
 		wire.Int(codec, &s.resultTimeout)
 		wire.Int(codec, &s.date)
@@ -129,6 +130,18 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 		if len(s.Parts) > 0 {
 			codeOptional(codec, &s.variants, (*variantParts).codeFields)
 		}
+	}
+}
+
+// codeEffort stores media.EffortSlow as media.EffortFull before version 4.
+func codeEffort(effort *media.Effort, codec *wire.Codec) {
+	if codec.Version() >= 4 {
+		wire.Int(codec, effort)
+		return
+	}
+	isEconomy := *effort == media.EffortEconomy
+	if wire.Bool(codec, &isEconomy); isEconomy && codec.IsDecoding() {
+		*effort = media.EffortEconomy
 	}
 }
 

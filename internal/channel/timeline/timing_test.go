@@ -97,7 +97,7 @@ func TestDeadlineOfAnUndatedSaveHasPassed(t *testing.T) {
 func TestBroadcastOfFormatVersion1Continues(t *testing.T) {
 	o := newOwner(t)
 	o.settings.GetDate = time.Now
-	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output) job.Selection { return job.Selection{Count: 1} })
+	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output, bool) job.Selection { return job.Selection{Count: 1} })
 	require.NoError(t, err)
 	var stored Record
 	require.NoError(t, wire.Decode(wire.Append(nil, 1, &records[len(records)-1]), wire.LatestVersion, &stored))
@@ -118,7 +118,7 @@ func TestExtensionMovesTheListingFirstAndThenTheDeadline(t *testing.T) {
 	o := newOwner(t)
 	for index, step := range []struct{ extension, expectedDeadlineShift time.Duration }{{0, 0}, {time.Second, 0}, {time.Second, time.Second}, {0, 0}} {
 		sequence, savedAt := int64(index), o.now
-		_, records, err := o.ProposeSource(o.newSource("a", sequence), o.now, func([]media.Output) job.Selection {
+		_, records, err := o.ProposeSource(o.newSource("a", sequence), o.now, func([]media.Output, bool) job.Selection {
 			return job.Selection{Count: 1, Extension: step.extension}
 		})
 		require.NoError(t, err)

@@ -78,6 +78,9 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 		}
 	}
 
+	if sample.Output.Effort == media.EffortSlow { // The worker may have lacked that effort, and a check must stay cheap.
+		sample.Output.Effort = media.EffortFull
+	}
 	reference := *e
 	reference.pass = passReference
 	ownDifferences, err := reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected)

@@ -128,6 +128,8 @@ type CutLine struct {
 	IsProtected           bool `json:"protected"`
 	HasEconomy            bool `json:"has_economy"`             // The planned order starts with the switch to economy settings.
 	ProtectedChannelCount int  `json:"protected_channel_count"` // Live ones.
+	// SlowChannelCount counts the live channels on which idle capacity buys a lower bitrate.
+	SlowChannelCount int `json:"slow_channel_count"`
 	// EconomyChannelCount counts the live channels that are encoded with the cheaper settings.
 	EconomyChannelCount int     `json:"economy_channel_count"`
 	Rendition           string  `json:"rendition,omitempty"` // Empty if nothing is shed.
@@ -252,6 +254,9 @@ func (s Status) DescribeCutLine() string {
 	description := cmp.Or(strings.Join(parts, "; "), "nothing")
 	if line.EconomyChannelCount > 0 {
 		description += fmt.Sprintf("; economy settings on %d of %d live channels", line.EconomyChannelCount, max(s.Channels.Live, line.EconomyChannelCount))
+	}
+	if line.SlowChannelCount > 0 {
+		description += fmt.Sprintf("; slow settings on %d of %d live channels", line.SlowChannelCount, max(s.Channels.Live, line.SlowChannelCount))
 	}
 	return description
 }

@@ -51,6 +51,7 @@ type Config struct {
 type Encoder struct {
 	Kind      string                `yaml:"kind"`
 	Economy   bool                  `yaml:"economy"`
+	Slow      bool                  `yaml:"slow"`
 	FFmpeg    ffmpeg.ClusterOptions `yaml:"ffmpeg"`
 	Synthetic synthetic.Options     `yaml:"synthetic"`
 }
@@ -157,7 +158,7 @@ func NewDefault() Config {
 		Version:         Version,
 		DataDirectory:   "data",
 		ShardCount:      64,
-		Encoder:         Encoder{Economy: true, FFmpeg: ffmpeg.ClusterOptions{Preset: ffmpeg.DefaultPreset}, Synthetic: synthetic.Options{RoundsPerPixel: 1}},
+		Encoder:         Encoder{Economy: true, Slow: true, FFmpeg: ffmpeg.ClusterOptions{Preset: ffmpeg.DefaultPreset}, Synthetic: synthetic.Options{RoundsPerPixel: 1}},
 		Ladder:          media.NewDefaultLadder(),
 		Retention:       2 * time.Minute,
 		ReconnectWindow: 30 * time.Second,

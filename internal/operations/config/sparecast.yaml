@@ -27,6 +27,8 @@ encoder:
   kind: ""
   # With ffmpeg: when workers run short, use cheaper settings before shedding any rendition.
   economy: true
+  # With ffmpeg and the default preset: spend idle cores on a better picture for the most watched channels.
+  slow: true
   # The codec and other arguments depend on the machine: see 'sparecast worker --help'.
   ffmpeg:
     # x264 preset, from ultrafast to slow. A slower one gives a better picture for more CPU.

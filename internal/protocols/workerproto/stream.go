@@ -57,3 +57,6 @@ func (s *Stream) Receive(message wire.Message) error {
 
 // Close closes the connection without a closing handshake. It may be called more than once.
 func (s *Stream) Close() { _ = s.connection.CloseNow() }
+
+// GetVersion returns the protocol version of the session.
+func (s *Stream) GetVersion() byte { return s.version }

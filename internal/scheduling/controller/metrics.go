@@ -21,6 +21,8 @@ func (c *Controller) registerMetrics() {
 		func(s Status) float64 { return float64(s.Line.FindRendition(c.options.Ladder)) })
 	addGauge("sparecast_cluster_economy_channels", "Live channels that are encoded with economy settings.",
 		func(s Status) float64 { return float64(s.EconomyChannelCount) })
+	addGauge("sparecast_cluster_slow_channels", "Live channels that are encoded with slow settings.",
+		func(s Status) float64 { return float64(s.SlowChannelCount) })
 	addGauge("sparecast_cluster_workers", "Usable workers on all servers.",
 		func(s Status) float64 { return float64(s.WorkerCount) })
 	addGauge("sparecast_cluster_status_age_seconds", "Time since this server last received the status from the controller.",

@@ -150,10 +150,10 @@ func (d *Dispatcher) Run(ctx context.Context) {
 }
 
 // SelectJobs counts a new source segment as demand, and decides on its jobs.
-func (d *Dispatcher) SelectJobs(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output) job.Selection {
+func (d *Dispatcher) SelectJobs(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection {
 	d.trackerMutex.Lock()
 	defer d.trackerMutex.Unlock()
-	return d.tracker.SelectJobs(monotonic.Now(), settings, ladder, info, outputs)
+	return d.tracker.SelectJobs(monotonic.Now(), settings, ladder, info, outputs, isStreamed)
 }
 
 // RemoveChannel stops counting the demand of a channel whose broadcast has ended. Otherwise that

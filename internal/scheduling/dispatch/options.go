@@ -66,8 +66,8 @@ type Options struct {
 
 	// The remaining fields are optional.
 
-	// HasEconomy reports whether channels may be switched to the encoder's economy settings.
-	HasEconomy func() bool
+	// GetEfforts returns the efforts that channels may be switched to.
+	GetEfforts func() shedding.Efforts
 	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.
 	GetBottleneck func() shedding.Bottleneck
 	// ForbidsHedges, if set, returns workerproto.Update.ForbidsHedges. It is called for each message.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
@@ -55,6 +56,9 @@ func (s *session) queueAssignment(action scheduler.Action) {
 	}
 	for _, assigned := range action.Jobs {
 		grant.Outputs = append(grant.Outputs, assigned.Output)
+	}
+	if first.Output.Effort == media.EffortSlow && s.stream.GetVersion() < 3 { // Release 0.3.1 would use economy settings.
+		grant.Outputs = media.WithEffort(grant.Outputs, media.EffortFull)
 	}
 	s.queueGrant(grant)
 }

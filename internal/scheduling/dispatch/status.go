@@ -51,7 +51,9 @@ func (d *Dispatcher) BuildReport() shedding.Report {
 	d.mutex.Unlock()
 	d.trackerMutex.Lock()
 	defer d.trackerMutex.Unlock()
-	d.tracker.SetEconomyAvailable(d.options.HasEconomy != nil && d.options.HasEconomy())
+	if d.options.GetEfforts != nil {
+		d.tracker.SetEfforts(d.options.GetEfforts())
+	}
 	return d.tracker.BuildReport(monotonic.Now(), view.Self, condition, load)
 }
 

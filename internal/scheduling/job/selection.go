@@ -1,6 +1,10 @@
 package job
 
-import "time"
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
 
 // MaxExtension keeps the watch page within 12 s of the broadcaster.
 const MaxExtension = time.Second
@@ -10,8 +14,8 @@ const MaxExtension = time.Second
 type Selection struct {
 	// Count is the number of outputs, from the lowest, that get a job. The others are shed.
 	Count int
-	// IsEconomy selects the encoder's cheaper settings for all of those jobs.
-	IsEconomy bool
+	// Effort applies to all of those jobs.
+	Effort media.Effort
 	// IsProtected is set for a protected channel; see Job.IsProtected.
 	IsProtected bool
 	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.

@@ -10,7 +10,8 @@ const (
 	sliceIndex          // Per countSlicePixels.
 	encodeIndex         // Per output pixel of the lowest rendition, followed by the others.
 	economyIndex = encodeIndex + media.MaxRenditionCount
-	costCount    = economyIndex + media.MaxRenditionCount
+	slowIndex    = economyIndex + media.MaxRenditionCount // What media.EffortSlow adds per output pixel. Release 0.3 lacks it.
+	costCount    = slowIndex + 1
 )
 
 // countSlicePixels returns the amount that one slice uses of its cost. It follows the picture size, so
@@ -29,7 +30,7 @@ type usage [costCount]float64
 
 // NewPixelCosts returns the costs of an encoder whose work is proportional to its output pixels.
 func NewPixelCosts() (costs Costs) {
-	costs[sliceIndex] = 1
+	costs[sliceIndex], costs[slowIndex] = 1, initialSlowCost
 	for rendition := range media.MaxRenditionCount {
 		costs.setEncodeCost(rendition, 1)
 	}
@@ -38,7 +39,7 @@ func NewPixelCosts() (costs Costs) {
 
 // NewCodecCosts returns the costs of x264 behind FFmpeg's decoder, for the default ladder.
 func NewCodecCosts() (costs Costs) {
-	costs[decodeIndex], costs[sliceIndex] = 0.135, 2.2
+	costs[decodeIndex], costs[sliceIndex], costs[slowIndex] = 0.135, 2.2, initialSlowCost
 	for rendition, cost := range [media.MaxRenditionCount]float64{1.25, 0.82, 0.82, 0.69, 0.69, 0.69, 0.69, 0.69} {
 		costs.setEncodeCost(rendition, cost)
 	}
@@ -59,7 +60,11 @@ func (c *Costs) EstimateWork(works []float64, info media.SegmentInfo, outputs []
 }
 
 func (c *Costs) estimateJobWork(info *media.SegmentInfo, rendition int, output media.Output) float64 {
-	work := c[findEncodeIndex(rendition, output)] * float64(output.CountPixels(info.FrameCount))
+	cost := c[findEncodeIndex(rendition, output)]
+	if output.Effort == media.EffortSlow {
+		cost += c[slowIndex]
+	}
+	work := cost * float64(output.CountPixels(info.FrameCount))
 	if rendition == 0 {
 		work += c[decodeIndex] * countSourcePixels(info) * info.ComputeDecodeShare(wholeSegment)
 	}
@@ -93,7 +98,10 @@ func (u *usage) addSlice(info *media.SegmentInfo, slice media.Slice) {
 }
 
 func (u *usage) addOutput(rendition int, output media.Output, frames media.FrameRange) {
-	u[findEncodeIndex(rendition, output)] += float64(output.Width) * float64(output.Height) * float64(output.SelectFrames(frames).Count())
+	pixelCount := float64(output.Width) * float64(output.Height) * float64(output.SelectFrames(frames).Count())
+	if u[findEncodeIndex(rendition, output)] += pixelCount; output.Effort == media.EffortSlow {
+		u[slowIndex] += pixelCount
+	}
 }
 
 // unitUsage and unitWork fix the scale of Costs.

@@ -119,6 +119,7 @@ func (s *Scheduler) tryAssignment(g *segment, renditions job.RenditionSet, w *wo
 	if renditions == job.LowestRendition && w.fetchTime > s.leaseDuration && g.hasLostPart && len(s.workers) > maxCandidateCount {
 		return false
 	}
+	s.limitSlowEffort(g)
 	sized, found := s.sizeAssignment(g, renditions, w)
 	if !found || w.findAttempt(sized.Bundle) != nil {
 		return false

@@ -40,6 +40,7 @@ func (s *Scheduler) planQueue() {
 	available, slacks := s.measureSupply(), s.slacks[:0]
 	var renditions job.RenditionSet
 	for _, g := range s.queue {
+		s.limitSlowEffort(g)
 		slacks = append(slacks, available.interpolate(s.tuning.PlanShare*(g.deadline-s.now).Seconds()))
 		g.deferred, renditions = g.getUnplannedJobs(), renditions|g.pending
 	}

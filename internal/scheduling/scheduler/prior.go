@@ -1,5 +1,7 @@
 package scheduler
 
+import "cmp"
+
 // priorSeconds is the weight of an adopted efficiency, in seconds of one slot.
 const priorSeconds = 30
 
@@ -20,6 +22,7 @@ func (l *Load) GetPrior() Prior {
 // returns in a shortfall would learn them from a few small jobs, and report a fraction of its capacity.
 func (s *Scheduler) AdoptPrior(prior Prior) {
 	if m := &s.model; m.speedSampleCount == 0 && prior.SlotSpeed > 0 && prior.Efficiency > 0 {
+		prior.Costs[slowIndex] = cmp.Or(prior.Costs[slowIndex], m.costs[slowIndex])
 		m.costs, m.typicalSpeed, m.speedSampleCount = prior.Costs, prior.SlotSpeed, minPoolSampleCount
 		m.spentWork = priorSeconds * prior.SlotSpeed
 		m.usefulWork = prior.Efficiency * m.spentWork

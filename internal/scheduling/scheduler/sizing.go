@@ -66,7 +66,7 @@ func (s *Scheduler) findMissingRun(g *segment, renditions job.RenditionSet) job.
 type option struct {
 	assignment
 	duration time.Duration // From the start of the encode to the delivery.
-	// waste is the extra work of running the whole run in this way, and fetchWork what it adds for the servers.
+	// waste is the extra work of running the whole run in this way, and fetchWork what it costs the servers and the viewers.
 	waste, fetchWork float64
 }
 
@@ -131,11 +131,15 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option 
 		}
 		cutCount, repeatedPixels := measureDivision(g.info, run.Slice, bundle.Slice.End-run.Slice.Start)
 		waste := (max(s.model.costs[sliceIndex], 1)*countSlicePixels(g.info)*cutCount + s.model.costs[decodeIndex]*repeatedPixels) * g.content.factor
+		fetchWork := fetchCost * repeatedPixels
+		if repeatedPixels > 0 && g.isSlow() {
+			fetchWork += slowCutCost * runWork * max(1, cutCount-1)
+		}
 		seconds := s.estimateWork(g, bundle) / s.getSpeed(w) * slowdown
 		for threads := 1; threads <= min(max(w.freeSlotCount, 1), s.tuning.MaxThreads); threads++ {
 			options = append(options, option{
 				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(seconds/speedups[threads]) + w.estimateUpload(),
-				waste: waste + runWork*(float64(threads)/speedups[threads]-1), fetchWork: fetchCost * repeatedPixels,
+				waste: waste + runWork*(float64(threads)/speedups[threads]-1), fetchWork: fetchWork,
 			})
 		}
 	}

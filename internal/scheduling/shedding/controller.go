@@ -107,6 +107,7 @@ type Controller struct {
 	budget     budgetState
 	saturation saturationLimit
 	projection projection
+	slow       slowState
 	// soleScheduler has all workers of a small pool, and schedules the jobs of all servers. It is 0 in a divided pool.
 	soleScheduler cluster.ServerID
 
@@ -136,7 +137,7 @@ func NewController(options Options) (*Controller, error) {
 	if min(t.RestoreHold, t.FastRestoreHold, t.SwingBacklog, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
 	}
-	return &Controller{tuning: t, budget: newBudgetState(t), saturation: saturationLimit{isInherited: options.IsSaturated, bottleneck: options.Bottleneck}}, nil
+	return &Controller{tuning: t, budget: newBudgetState(t), slow: newSlowState(), saturation: saturationLimit{isInherited: options.IsSaturated, bottleneck: options.Bottleneck}}, nil
 }
 
 // HandleReport records a server's report and returns its directive. It decides at most twice per
@@ -150,6 +151,9 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if !c.hasDecided && !report.Draining && report.Line.isBeyond(c.line) {
 		c.line = report.Line
 	}
+	if !c.hasDecided && !report.Draining && !c.slow.line.IsActive {
+		c.slow.line = report.SlowLine
+	}
 	if now-c.decidedAt >= ReportInterval/2 {
 		c.decide(now)
 	}
@@ -157,12 +161,12 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 		if report.Scheduler.IsSole {
 			c.soleScheduler = cmp.Or(c.soleScheduler, report.Scheduler.Server)
 		}
-		return Directive{Line: c.line, Scheduler: report.Scheduler, IsSaturated: c.saturation.isClusterSaturated()}
+		return Directive{Line: c.line, SlowLine: c.slow.line, Scheduler: report.Scheduler, IsSaturated: c.saturation.isClusterSaturated()}
 	}
 	if c.soleScheduler != 0 && server.Load.WorkerCount > 0 {
 		c.selectSoleScheduler(now) // This report may show that the pool has grown.
 	}
-	directive := Directive{Line: c.line, Moves: server.moves, IsSaturated: c.saturation.isClusterSaturated()}
+	directive := Directive{Line: c.line, SlowLine: c.slow.line, Moves: server.moves, IsSaturated: c.saturation.isClusterSaturated()}
 	server.moves = nil
 	c.describeAssignment(&directive, server)
 	if report.Load.Efficiency == 0 {
@@ -258,11 +262,16 @@ func (c *Controller) decide(now time.Duration) {
 			c.budget.stability.inheritLimit(now, total.admitted)
 		}
 		c.hasDecided, c.projection = true, projection{}
-		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, now-c.shedAt, total, c.line.IsActive())))
+		budget := c.saturation.limitBudget(c.budget.computeBudget(now, now-c.shedAt, total, c.line.IsActive()))
+		c.moveLine(now, total, budget)
+		c.moveSlowLine(now, total, budget.target)
 	case c.saturation.isActive: // Saturation also delays reports, and would prolong the hold for ever.
 		c.moveLine(now, total, c.saturation.limitBudget(budgetRange{target: total.admitted, shedAbove: math.Inf(1)}))
 	case hasAllReports && len(c.servers) > 0:
 		c.moveLine(now, total, c.projection.computeBudget(c.servers, total))
+	}
+	if c.line.IsActive() || c.saturation.isActive {
+		c.slow.suspend(now)
 	}
 	// While workers join or leave in bulk, reports of different ages show an imbalance that is not there.
 	supply := total.capacity + total.unprovenCapacity
@@ -273,6 +282,14 @@ func (c *Controller) decide(now time.Duration) {
 	if c.tuning.Rebalancing && c.soleScheduler == 0 && hasAllReports {
 		c.planMoves(now, total)
 	}
+}
+
+func (c *Controller) collectDemand() *demandTable {
+	var demand demandTable
+	for _, server := range c.servers {
+		demand.addReport(&server.Report)
+	}
+	return &demand
 }
 
 // moveLine moves the line if the admitted work has left the budget's range.
@@ -286,11 +303,7 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 	if !mustShed && !mayRestore {
 		return
 	}
-	var demand demandTable
-	for _, server := range c.servers {
-		demand.addReport(&server.Report)
-	}
-	line := demand.findLine(budget.target)
+	line := c.collectDemand().findLine(budget.target)
 	if line == c.line || line.isBeyond(c.line) != mustShed {
 		return
 	}

@@ -29,9 +29,10 @@ type testServer struct {
 	capacity, backlog    float64
 	isSilent, isDraining bool
 	// maxWork, if not 0, is the admitted work above which the server is saturated.
-	maxWork float64
-	weight  float64
-	moves   []Move
+	maxWork   float64
+	weight    float64
+	slotSpeed float64
+	moves     []Move
 }
 
 func newTestCluster(t *testing.T, serverCount, channelsPerServer int) *testCluster {
@@ -68,12 +69,14 @@ func (c *testCluster) advance(interval time.Duration) {
 				id := index*len(c.servers) + serverIndex
 				countSelectedJobs(server.Tracker, now, id, id)
 			}
-			report := server.BuildReport(now, server.id, Condition{Draining: server.isDraining, Weight: server.weight}, newLoad(server.capacity, server.backlog))
+			load := newLoad(server.capacity, server.backlog)
+			load.SlotSpeed = cmp.Or(server.slotSpeed, load.SlotSpeed)
+			report := server.BuildReport(now, server.id, Condition{Draining: server.isDraining, Weight: server.weight}, load)
 			report.Load.WorkerCount = cmp.Or(server.workerCount, report.Load.WorkerCount)
 			if server.maxWork > 0 && report.Admitted > server.maxWork {
 				report.Bottleneck = BottleneckCPU
 			}
-			server.backlog = min(max(0, server.backlog+(report.Admitted-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
+			server.backlog = min(max(0, server.backlog+(report.Admitted+report.SlowWork-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
 			if !server.isSilent {
 				directive := c.controller.HandleReport(now, report)
 				server.ApplyDirective(directive)

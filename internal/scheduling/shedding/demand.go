@@ -10,6 +10,8 @@ type DemandGroup struct {
 	Work []float32 `json:"work"`
 	// EconomyWork is Work with economy settings. It is empty if the encoder has none.
 	EconomyWork []float32 `json:"economy_work,omitempty"`
+	// SlowWork is the work per second that media.EffortSlow adds on the channels that may have it.
+	SlowWork float32 `json:"slow_work,omitempty"`
 }
 
 // getCheapestWork returns the work that applies once renditions are shed.
@@ -68,6 +70,10 @@ func mergePixelRates(sorted, rates []int64) []int64 {
 	return sorted
 }
 
+func (d *demandTable) sortGroups() {
+	slices.SortStableFunc(d.groups, func(a, b keyedGroup) int { return a.Rank.Compare(b.Rank) })
+}
+
 // listSteps returns the steps of one class in their order, without a rank.
 func (d *demandTable) listSteps() []Line {
 	steps := []Line{{Action: ActionEconomy}}
@@ -82,7 +88,7 @@ func (d *demandTable) listSteps() []Line {
 // findLine returns the first line in the order that admits at most budget. If even the lowest renditions
 // exceed the budget, the line sheds all others.
 func (d *demandTable) findLine(budget float64) (line Line) {
-	slices.SortStableFunc(d.groups, func(a, b keyedGroup) int { return a.Rank.Compare(b.Rank) })
+	d.sortGroups()
 	var admitted float64
 	for _, group := range d.groups {
 		admitted += sumWork(group.Work)

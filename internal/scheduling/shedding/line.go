@@ -4,7 +4,7 @@
 // the encoder's economy settings, and then lose their renditions by falling pixel rate, whatever ladder
 // those belong to. No channel loses its lowest. The protected channels follow with the same steps. Within
 // a step, the channel of lowest Rank is first. One cluster-wide Line cuts this order, and the steps before
-// it are in force.
+// it are in force. While none is, a SlowLine gives idle capacity to the channels of highest rank.
 //
 // Each server has a Tracker, which applies the line and reports demand and capacity; one Controller
 // turns the reports into the next line and into worker moves. Both are state machines with no clock,
@@ -101,10 +101,13 @@ func (l Line) isBeyond(other Line) bool {
 // includes reports whether step is in force.
 func (l Line) includes(step Line) bool { return !step.isBeyond(l) }
 
-// selectJobs applies the line to a channel whose outputs have the given pixel rates. It sets IsEconomy whether
-// or not the encoder has such settings.
+// selectJobs applies the line to a channel whose outputs have the given pixel rates. It selects media.EffortEconomy
+// whether or not the encoder has such settings.
 func (l Line) selectJobs(rank Rank, pixelRates []int64) job.Selection {
-	selection := job.Selection{Count: len(pixelRates), IsProtected: rank.IsProtected, IsEconomy: l.includes(Line{Action: ActionEconomy, Rank: rank})}
+	selection := job.Selection{Count: len(pixelRates), IsProtected: rank.IsProtected}
+	if l.includes(Line{Action: ActionEconomy, Rank: rank}) {
+		selection.Effort = media.EffortEconomy
+	}
 	for selection.Count > 1 && l.includes(Line{Action: ActionShed, PixelRate: pixelRates[selection.Count-1], Rank: rank}) {
 		selection.Count--
 	}

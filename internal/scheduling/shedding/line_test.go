@@ -30,7 +30,7 @@ func TestRenditionsOfDifferentLaddersAreShedByPixelRate(t *testing.T) {
 	trackers := []*Tracker{first, first, second}
 	selectJobs := func(index int) int {
 		ladder := ladders[index]
-		return trackers[index].SelectJobs(0, channel.Channel{ID: channel.ID(index)}, ladder, testInfo, testOutputs[:len(ladder)]).Count
+		return trackers[index].SelectJobs(0, channel.Channel{ID: channel.ID(index)}, ladder, testInfo, testOutputs[:len(ladder)], false).Count
 	}
 	counts := []int{selectJobs(0), selectJobs(1), selectJobs(2)}
 	var demand demandTable
@@ -61,7 +61,7 @@ func TestStepsFollowThePlannedOrder(t *testing.T) {
 		state := ""
 		for _, group := range groups {
 			selection := findTestLine(groups, budget).selectJobs(group.Rank, testRates[:3])
-			state += string(rune('0'+selection.Count)) + map[bool]string{false: "F", true: "E"}[selection.IsEconomy]
+			state += string(rune('0'+selection.Count)) + map[bool]string{false: "F", true: "E"}[selection.Effort == media.EffortEconomy]
 		}
 		actual = append(actual, state)
 	}
@@ -90,7 +90,7 @@ func TestLineAdmitsAtMostTheBudgetAndOnlyAdvances(t *testing.T) {
 		var admitted, minimum float64
 		for _, group := range groups {
 			selection, work := line.selectJobs(group.Rank, testRates[:len(group.Work)]), group.Work
-			if selection.IsEconomy {
+			if selection.Effort == media.EffortEconomy {
 				work = group.getCheapestWork()
 			}
 			admitted, minimum = admitted+sumWork(work[:selection.Count]), minimum+float64(group.getCheapestWork()[0])
@@ -103,7 +103,7 @@ func TestEconomyPrecedesSheddingOnlyIfTheEncoderHasIt(t *testing.T) {
 	for _, hasEconomy := range []bool{false, true} {
 		c := newTestCluster(t, 3, 50)
 		for _, server := range c.servers {
-			server.SetEconomyAvailable(hasEconomy)
+			server.SetEfforts(Efforts{HasEconomy: hasEconomy})
 		}
 		c.setCapacity(0.85)
 		c.advance(10 * time.Second)
@@ -114,16 +114,16 @@ func TestEconomyPrecedesSheddingOnlyIfTheEncoderHasIt(t *testing.T) {
 		require.InDelta(t, 0.84, c.getAdmittedShare(), 0.01)
 		require.Equal(t, hasEconomy, status.Line.Action == ActionEconomy)
 		require.Equal(t, hasEconomy, status.EconomyChannelCount > 0)
-		expected := map[bool]job.Selection{false: {Count: 3}, true: {Count: 4, IsEconomy: true}}[hasEconomy]
-		require.Equal(t, expected, tracker.SelectJobs(c.now, channel.Channel{ID: 1}, testLadder, testInfo, testOutputs))
-		require.Equal(t, job.Selection{Count: 4}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testLadder, testInfo, testOutputs))
+		expected := map[bool]job.Selection{false: {Count: 3}, true: {Count: 4, Effort: media.EffortEconomy}}[hasEconomy]
+		require.Equal(t, expected, tracker.SelectJobs(c.now, channel.Channel{ID: 1}, testLadder, testInfo, testOutputs, false))
+		require.Equal(t, job.Selection{Count: 4}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testLadder, testInfo, testOutputs, false))
 	}
 }
 
 func TestProtectedChannelKeepsItsLadderUntilTheOthersHaveOnlyTheLowest(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
 	selectProtected := func() job.Selection {
-		return c.servers[0].SelectJobs(c.now, channel.Channel{ID: 7, Protected: true}, testLadder, testInfo, testOutputs)
+		return c.servers[0].SelectJobs(c.now, channel.Channel{ID: 7, Protected: true}, testLadder, testInfo, testOutputs, false)
 	}
 	// The lowest renditions need 2% of the demand, and the protected channel 0.33%.
 	for _, step := range []struct {

@@ -41,7 +41,7 @@ func newOccupancyMeter() occupancyMeter {
 }
 
 func (m *occupancyMeter) addSample(now time.Duration, total totals) {
-	m.admitted.addSample(now, total.admitted)
+	m.admitted.addSample(now, total.admitted+total.slowWork)
 	m.capacities.addSample(now, total.capacity)
 	m.backlogs.addSample(now, total.backlog)
 	m.busyCapacities.addSample(now, total.busyCapacity)

@@ -31,14 +31,18 @@ type Report struct {
 	Load scheduler.Load `json:"load"`
 	// Line is the controller's line as the server has it.
 	Line         Line       `json:"line"`
+	SlowLine     SlowLine   `json:"slow_line,omitzero"`
 	Scheduler    Assignment `json:"scheduler,omitzero"` // In force on the server.
 	ChannelCount int        `json:"channel_count"`
-	// ProtectedChannelCount and EconomyChannelCount are parts of ChannelCount.
+	// These counts are parts of ChannelCount.
+	SlowChannelCount      int `json:"slow_channel_count,omitempty"`
 	ProtectedChannelCount int `json:"protected_channel_count,omitempty"`
 	EconomyChannelCount   int `json:"economy_channel_count,omitempty"`
 	// Demand is the work per second of the full ladder at full effort, and Admitted the part that Line admits.
-	Demand   float64       `json:"demand"`
-	Admitted float64       `json:"admitted"`
+	Demand   float64 `json:"demand"`
+	Admitted float64 `json:"admitted"`
+	// SlowWork is the work per second that SlowLine adds to Admitted.
+	SlowWork float64       `json:"slow_work,omitempty"`
 	Groups   []DemandGroup `json:"groups"` // Sorted by rank.
 	// PixelRates is the sorted union of ListPixelRates over the channels' ladders.
 	PixelRates []int64 `json:"pixel_rates,omitempty"`
@@ -47,6 +51,7 @@ type Report struct {
 // Directive is the controller's answer to a Report.
 type Directive struct {
 	Line      Line       `json:"line"`
+	SlowLine  SlowLine   `json:"slow_line,omitzero"`
 	Moves     []Move     `json:"moves,omitempty"`
 	Scheduler Assignment `json:"scheduler,omitzero"`
 	// SuspendedChannels are the scheduler's Load.SuspendedChannels.

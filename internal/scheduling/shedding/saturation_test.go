@@ -24,7 +24,7 @@ func TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly(t *testing.T) {
 	tracker, protected := NewTracker(), channel.Channel{ID: 1, Protected: true}
 	var counts []int
 	for now := time.Duration(0); now < 2*saturationHold; now += ReportInterval {
-		require.Equal(t, 4, tracker.SelectJobs(now, protected, testLadder, testInfo, testOutputs).Count)
+		require.Equal(t, 4, tracker.SelectJobs(now, protected, testLadder, testInfo, testOutputs, false).Count)
 		for id := 2; id < 100; id++ {
 			countSelectedJobs(tracker, now, id, id)
 		}

@@ -13,6 +13,7 @@ type Status struct {
 	ShedShare             float64 `json:"shed_share"`
 	ProtectedChannelCount int     `json:"protected_channel_count"`
 	EconomyChannelCount   int     `json:"economy_channel_count"`
+	SlowChannelCount      int     `json:"slow_channel_count,omitempty"`
 	Capacity              float64 `json:"capacity"`
 	Demand                float64 `json:"demand"`
 	Admitted              float64 `json:"admitted"`
@@ -38,6 +39,7 @@ func (c *Controller) GetStatus() Status {
 		status.ChannelCount += server.ChannelCount
 		status.ProtectedChannelCount += server.ProtectedChannelCount
 		status.EconomyChannelCount += server.EconomyChannelCount
+		status.SlowChannelCount += server.SlowChannelCount
 		status.WorkerCount += server.Load.WorkerCount
 		status.SlotCount += server.Load.SlotCount
 	}

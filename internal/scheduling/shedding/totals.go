@@ -11,6 +11,7 @@ type totals struct {
 	capacity, unprovenCapacity         float64
 	movingCapacity                     float64 // The part of capacity that is between two servers.
 	demand, admitted                   float64
+	slowWork                           float64 // In addition to admitted.
 	backlog, abandonedWork, missedWork float64
 	workerCount, busyWorkerCount       float64
 	busyCapacity                       float64 // Of the slots that encode, or that waiting jobs cannot use.
@@ -49,6 +50,7 @@ func (c *Controller) sumReports() totals {
 			losses.Recent[index] += share * server.Load.Capacity
 		}
 		total.admitted += server.Admitted
+		total.slowWork += server.SlowWork
 		total.backlog += server.Load.Backlog
 		total.missedWork += server.missedWork
 		total.abandonedWork += server.abandonedWork

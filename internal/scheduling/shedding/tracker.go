@@ -39,6 +39,8 @@ type channelDemand struct {
 	outputs []media.Output
 	// pixelRates has an element for each output.
 	pixelRates []int64
+	// slowWork is the work per second that media.EffortSlow would add, or 0 if the channel may not have it.
+	slowWork float64
 }
 
 // Tracker applies the cut line on one server and measures its demand. It is not safe for concurrent use.
@@ -48,7 +50,8 @@ type Tracker struct {
 	line         Line
 	saturation   localSaturation
 	scheduler    Assignment
-	hasEconomy   bool
+	slowLine     SlowLine
+	efforts      Efforts
 	load         scheduler.Load // Of the latest report.
 	// suspendedByScheduler is Directive.SuspendedChannels.
 	suspendedByScheduler []channel.ID
@@ -60,8 +63,11 @@ type Tracker struct {
 // NewTracker returns a tracker that sheds nothing.
 func NewTracker() *Tracker { return &Tracker{channelsByID: map[channel.ID]*channelDemand{}} }
 
-// SetEconomyAvailable says whether the encoder has economy settings. Without them, the order has no such step.
-func (t *Tracker) SetEconomyAvailable(hasEconomy bool) { t.hasEconomy = hasEconomy }
+// Efforts says which efforts besides media.EffortFull channels may get.
+type Efforts struct{ HasEconomy, HasSlow bool }
+
+// SetEfforts applies from the next segment on. Without economy settings, the order has no such step.
+func (t *Tracker) SetEfforts(efforts Efforts) { t.efforts = efforts }
 
 // GetLine returns the line in force.
 func (t *Tracker) GetLine() Line {
@@ -87,7 +93,7 @@ func (t *Tracker) GetScheduler() Assignment { return t.scheduler }
 
 // SelectJobs records a new source segment, and decides on its jobs. It selects at least one, unless there are no outputs.
 // The outputs correspond to a prefix of ladder.
-func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output) job.Selection {
+func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection {
 	viewers := min(max(settings.Viewers, 0), math.MaxInt32)
 	c := t.channelsByID[settings.ID]
 	if c == nil {
@@ -102,6 +108,7 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder
 		c.rank.Viewers, c.rankedAt = viewers, now
 	}
 	c.info, c.outputs, c.pixelRates = info, append(c.outputs[:0], outputs...), ListPixelRates(ladder)[:len(outputs)]
+	c.slowWork = t.estimateSlowWork(c, isStreamed)
 	selection := t.applyLine(t.GetLine(), c)
 	selection.Extension = t.computeExtension(c)
 	return selection
@@ -121,7 +128,12 @@ func (t *Tracker) computeExtension(c *channelDemand) time.Duration {
 
 func (t *Tracker) applyLine(line Line, c *channelDemand) job.Selection {
 	selection := line.selectJobs(c.rank, c.pixelRates)
-	selection.IsEconomy = selection.IsEconomy && t.hasEconomy
+	switch {
+	case !line.IsActive() && c.slowWork > 0 && t.slowLine.includes(c.rank):
+		selection.Effort = media.EffortSlow
+	case !t.efforts.HasEconomy:
+		selection.Effort = media.EffortFull
+	}
 	return selection
 }
 
@@ -142,7 +154,7 @@ func (t *Tracker) ReleaseChannel(id channel.ID) {
 
 // ApplyDirective adopts the controller's line and assignment. The caller passes the moves to the scheduler.
 func (t *Tracker) ApplyDirective(directive Directive) {
-	t.line, t.scheduler, t.unansweredCount = directive.Line, directive.Scheduler, 0
+	t.line, t.slowLine, t.scheduler, t.unansweredCount = directive.Line, directive.SlowLine, directive.Scheduler, 0
 	t.suspendedByScheduler, t.isClusterSaturated = directive.SuspendedChannels, directive.IsSaturated
 }
 
@@ -162,7 +174,7 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, conditio
 		load.Costs, load.SlotSpeed = t.scheduler.Costs, t.scheduler.SlotSpeed
 	}
 	t.load = load
-	report := Report{Server: self, Condition: condition, Load: load, Line: t.line, Scheduler: t.scheduler, ChannelCount: len(t.channels)}
+	report := Report{Server: self, Condition: condition, Load: load, Line: t.line, SlowLine: t.slowLine, Scheduler: t.scheduler, ChannelCount: len(t.channels)}
 	for _, c := range t.channels {
 		report.PixelRates = mergePixelRates(report.PixelRates, c.pixelRates)
 	}
@@ -175,6 +187,7 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, conditio
 		}
 	}
 	if t.unansweredCount++; t.unansweredCount > int(controllerTimeout/ReportInterval) {
+		t.slowLine = SlowLine{}
 		t.shedLocally(&report)
 	}
 	t.saturation.update(now, &report)
@@ -189,36 +202,40 @@ func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
 			continue
 		}
 		selection := t.applyLine(t.line, c)
-		addWork := func(sums []float32, isEconomy bool) []float32 {
-			work := c.estimateWork(buffer[:0], &report.Load, isEconomy)
+		addWork := func(sums []float32, effort media.Effort) []float32 {
+			work := c.estimateWork(buffer[:0], &report.Load, effort)
 			for rendition, value := range work {
 				index, _ := slices.BinarySearch(report.PixelRates, c.pixelRates[rendition])
 				sums = append(sums, make([]float32, max(0, index+1-len(sums)))...)
 				sums[index] += float32(value)
 			}
-			if !isEconomy {
+			if effort == media.EffortFull {
 				report.Demand += sumWork(work)
 			}
-			if isEconomy == selection.IsEconomy {
+			if (effort == media.EffortEconomy) == (selection.Effort == media.EffortEconomy) {
 				report.Admitted += sumWork(work[:selection.Count])
 			}
 			return sums
 		}
-		if group.Work = addWork(group.Work, false); t.hasEconomy {
-			group.EconomyWork = addWork(group.EconomyWork, true)
+		if group.Work = addWork(group.Work, media.EffortFull); t.efforts.HasEconomy {
+			group.EconomyWork = addWork(group.EconomyWork, media.EffortEconomy)
 		}
-		if selection.IsEconomy {
+		switch group.SlowWork += float32(c.slowWork); selection.Effort {
+		case media.EffortEconomy:
 			report.EconomyChannelCount++
+		case media.EffortSlow:
+			report.SlowChannelCount++
+			report.SlowWork += c.slowWork
 		}
 	}
 	report.Groups = append(report.Groups, group)
 }
 
 // estimateWork appends the work per second that each rendition adds to the lower ones.
-func (c *channelDemand) estimateWork(work []float64, load *scheduler.Load, isEconomy bool) []float64 {
+func (c *channelDemand) estimateWork(work []float64, load *scheduler.Load, effort media.Effort) []float64 {
 	outputs := append(make([]media.Output, 0, media.MaxRenditionCount), c.outputs...)
 	for rendition := range outputs {
-		outputs[rendition].Effort = media.SelectEffort(isEconomy)
+		outputs[rendition].Effort = effort
 	}
 	work = load.Costs.EstimateWork(work, c.info, outputs)
 	for rendition := range work {

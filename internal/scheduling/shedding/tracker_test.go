@@ -31,7 +31,7 @@ func newLoad(capacity, backlog float64) scheduler.Load {
 }
 
 func countSelectedJobs(tracker *Tracker, now time.Duration, id, viewers int) int {
-	return tracker.SelectJobs(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testLadder, testInfo, testOutputs).Count
+	return tracker.SelectJobs(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testLadder, testInfo, testOutputs, false).Count
 }
 
 func TestPriorityOutranksViewers(t *testing.T) {
@@ -39,9 +39,9 @@ func TestPriorityOutranksViewers(t *testing.T) {
 	tracker.ApplyDirective(Directive{Line: Line{Action: ActionShed, PixelRate: testRates[2], Rank: Rank{Viewers: 100}}})
 	require.Equal(t, 2, countSelectedJobs(tracker, 0, 1, 99))
 	require.Equal(t, 3, countSelectedJobs(tracker, 0, 2, 101))
-	require.Equal(t, 3, tracker.SelectJobs(0, channel.Channel{ID: 3, Priority: 1}, testLadder, testInfo, testOutputs).Count)
-	require.Equal(t, 2, tracker.SelectJobs(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testLadder, testInfo, testOutputs).Count)
-	require.Equal(t, 1, tracker.SelectJobs(0, channel.Channel{ID: 5, Priority: 1}, testLadder, testInfo, testOutputs[:1]).Count)
+	require.Equal(t, 3, tracker.SelectJobs(0, channel.Channel{ID: 3, Priority: 1}, testLadder, testInfo, testOutputs, false).Count)
+	require.Equal(t, 2, tracker.SelectJobs(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testLadder, testInfo, testOutputs, false).Count)
+	require.Equal(t, 1, tracker.SelectJobs(0, channel.Channel{ID: 5, Priority: 1}, testLadder, testInfo, testOutputs[:1], false).Count)
 }
 
 func TestViewerChangesDoNotFlapAChannel(t *testing.T) {
@@ -132,6 +132,6 @@ func TestOnlySlowWorkersExtendTheDeadline(t *testing.T) {
 		tracker := NewTracker()
 		load.SlotSpeed = sumWork(load.Costs.EstimateWork(nil, info, outputs)) / ladderSeconds
 		tracker.BuildReport(0, 1, Condition{}, load)
-		require.InDelta(t, expected, tracker.SelectJobs(0, channel.Channel{ID: 1}, testLadder, info, outputs).Extension, float64(time.Millisecond))
+		require.InDelta(t, expected, tracker.SelectJobs(0, channel.Channel{ID: 1}, testLadder, info, outputs, false).Extension, float64(time.Millisecond))
 	}
 }

@@ -46,8 +46,9 @@ type Report struct {
 	AppendIntervalMsMax  int64                `json:"append_interval_ms_max"`
 	JobsPerSecond        float64              `json:"jobs_per_second"`
 	// AttemptsPerSegment and FetchesPerSegment cover the whole run of a simulation. A slice fetches a share of its source.
-	AttemptsPerSegment float64 `json:"attempts_per_segment,omitempty"`
-	FetchesPerSegment  float64 `json:"fetches_per_segment,omitempty"`
+	AttemptsPerSegment float64  `json:"attempts_per_segment,omitempty"`
+	FetchesPerSegment  float64  `json:"fetches_per_segment,omitempty"`
+	Efforts            *Efforts `json:"efforts,omitempty"` // Set for a simulation with economy or slow settings.
 
 	*ClusterFigures // Nil for a simulation.
 

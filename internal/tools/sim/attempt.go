@@ -20,7 +20,7 @@ func (w *worker) startAttempt(action scheduler.Action) {
 	for _, assigned := range action.Jobs {
 		output := assigned.Output
 		a.resultSize += int(float64(output.Bitrate) * share * first.Info.Duration.Seconds() / 8)
-		output.Width = int(float64(output.Width) * s.costFactors[assigned.ID.Rendition])
+		output.Width = int(float64(output.Width) * s.costFactors[assigned.ID.Rendition] * s.model.getEffortCost(output.Effort))
 		request.Outputs = append(request.Outputs, output)
 	}
 	a.work = float64(synthetic.ModelWorkPerThread(request, s.plan.DecodeCost))
@@ -30,6 +30,7 @@ func (w *worker) startAttempt(action scheduler.Action) {
 	w.attempts = append(w.attempts, a)
 	inputShare := first.Info.ComputeDecodeShare(a.Slice)
 	w.home.statistics.attemptCount++
+	w.home.recordAttemptEffort(action, share)
 	w.home.statistics.fetchCount += inputShare
 	w.home.runOnCPU(&w.member, s.Parameters.CPU.Fetch, func() {
 		requestedAt := w.home.now + w.RoundTrip + 2*w.home.drawDelay(s.model.MessageDelay)

@@ -26,6 +26,7 @@ type simulatedChannel struct {
 	uploads      []timeline.Source // Stored, and waiting for their commit.
 	uploadTimes  []time.Duration   // Of the sources that are not committed.
 	isCommitting bool
+	effort       media.Effort  // Of the latest segment.
 	batchAt      time.Duration // The earliest scheduled batch.
 	// outcomes holds the segments that have unlisted entries, oldest first.
 	outcomes []history.SegmentOutcome
@@ -89,8 +90,9 @@ func (c *simulatedChannel) runBatch() {
 	var records []timeline.Record
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
-		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output) job.Selection {
+		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output, _ bool) job.Selection {
 			selection := owner.selectJobs(c, source.Info, outputs)
+			c.recordEffort(selection.Effort)
 			outputCount := len(outputs)
 			c.home.deferToBarrier(func() { s.shedOrder.recordSelection(s.barrier.now, selection, outputCount) })
 			return selection

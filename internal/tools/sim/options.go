@@ -64,6 +64,9 @@ type Model struct {
 	// EncodeCosts are the relative encode times of the renditions, lowest first. If empty, encode
 	// time is proportional to pixels. Otherwise the report weights pixels by their cost.
 	EncodeCosts []float64 `yaml:"encode_costs"`
+	// EconomyCost and SlowCost are the encode times with those efforts, relative to the full one. With 0 the encoder lacks the effort.
+	EconomyCost float64 `yaml:"economy_cost"`
+	SlowCost    float64 `yaml:"slow_cost"`
 	// EncodeNoise is the standard deviation of the logarithm of each encode time.
 	EncodeNoise float64 `yaml:"encode_noise"`
 	// LyingShare is the share of the workers that report LieFactor times their slots and speed.
@@ -127,6 +130,8 @@ func (o *Options) applyDefaults(plan *scenario.Plan) error {
 		return fmt.Errorf("model.encode_costs is %v; expected %d positive numbers", model.EncodeCosts, len(plan.Ladder))
 	case min(model.MessageDelay, model.StoreTime, model.CommitTime) < 0 || !(model.EncodeNoise >= 0 && model.EncodeNoise <= 2):
 		return fmt.Errorf("model %+v needs durations of at least 0 and encode_noise from 0 to 2", model)
+	case !(model.EconomyCost >= 0 && model.EconomyCost <= 1 && model.SlowCost >= 0 && model.SlowCost <= 100):
+		return fmt.Errorf("model.economy_cost is %v and model.slow_cost is %v; expected 0 to 1 and 0 to 100", model.EconomyCost, model.SlowCost)
 	case model.CommitInterval < resolution || model.CommitInterval%resolution != 0:
 		return fmt.Errorf("model.commit_interval is %v; expected a positive multiple of %v", model.CommitInterval, resolution)
 	case !(model.ServerSlowdown >= 1 && model.ServerSlowdown <= 1000):

@@ -17,6 +17,7 @@ type partition struct {
 	clock
 	cpu        processor
 	random     *rand.Rand
+	efforts    effortStatistics
 	statistics attemptStatistics
 	slowdown   float64  // Multiplies the drawn delays.
 	deferred   []func() // To run at the next barrier.

@@ -53,6 +53,7 @@ func (s *simulation) startServer(id cluster.ServerID) *server {
 		v.policy = v.baseline
 		return v
 	}
+	v.tracker.SetEfforts(shedding.Efforts{HasEconomy: s.model.EconomyCost > 0, HasSlow: s.model.SlowCost > 0})
 	var err error
 	v.scheduler, err = scheduler.New(scheduler.Options{Tuning: &s.Parameters.Scheduler})
 	s.recordError(err)
@@ -129,7 +130,7 @@ func (v *server) selectJobs(c *simulatedChannel, info media.SegmentInfo, outputs
 	if v.baseline != nil {
 		return job.Selection{Count: v.baseline.selectJobs(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)}
 	}
-	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, s.plan.Ladder, info, outputs)
+	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, s.plan.Ladder, info, outputs, false)
 }
 
 func (v *server) sendReport() {

@@ -158,5 +158,6 @@ func (s *simulation) buildReport() *report.Report {
 		total.fetchCount += p.statistics.fetchCount
 	}
 	built.AttemptsPerSegment, built.FetchesPerSegment = total.attemptCount/max(1, total.segmentCount), total.fetchCount/max(1, total.segmentCount)
+	built.Efforts = s.summarizeEfforts()
 	return built
 }
