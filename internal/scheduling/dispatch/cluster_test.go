@@ -53,6 +53,7 @@ type testCluster struct {
 	isTokenRevoked, isPoolDisabled atomic.Bool
 	isTokenLost                    atomic.Bool
 	unknownTokenCount              atomic.Int64
+	isNextAcceptanceLost           atomic.Bool // The owner commits that result, but its call times out.
 
 	mutex          sync.Mutex
 	sequence       int64
@@ -178,7 +179,11 @@ func (c *testCluster) describeClosedJob(id job.ID) error {
 }
 
 func (c *testCluster) AcceptResult(_ context.Context, result job.Result) error {
-	return c.decideJob(result.ID, func() { c.results[result.ID] = result })
+	err := c.decideJob(result.ID, func() { c.results[result.ID] = result })
+	if c.isNextAcceptanceLost.Swap(false) {
+		return context.DeadlineExceeded
+	}
+	return err
 }
 
 func (c *testCluster) RejectInput(_ context.Context, id job.ID) error {

@@ -84,42 +84,51 @@ func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt wor
 	// One result of a bundle may be checked. The first to be published would always be the smallest.
 	u.checkedIndex = rand.N(len(grant.Outputs))
 	var contents []*buffer.Buffer
+	var early earlyDelivery
 	defer func() { releaseAll(contents) }()
 	// The spool cannot evict a lowest rendition that waits in the store's buffers, so those have their own limit.
 	firstSize := int64(u.manifest.Results[0].Size)
 	defer d.firstResultBytes.Add(-firstSize)
 	if d.firstResultBytes.Add(firstSize) <= int64(d.options.BufferBytes/8) && open.Contains(0) && len(grant.Outputs) > 1 {
-		var delivered job.RenditionSet
-		contents, delivered, err = d.readLowestFirst(ctx, u, receipt.Outcomes)
-		open &^= delivered
+		contents, early, err = d.readLowestFirst(ctx, u, receipt.Outcomes)
 	} else {
 		contents, err = d.readResults(u, nil, len(grant.Outputs))
 	}
 	if err != nil {
 		return receipt, err
 	}
-	return receipt, d.deliverResults(ctx, u, open, contents, receipt.Outcomes)
+	err = d.deliverResults(ctx, u, open&^early.delivered, contents, receipt.Outcomes)
+	if err == nil && receipt.Outcomes[0].Status != http.StatusCreated {
+		err = early.err // The first delivery may be committed, and only a whole result is recognized as its repetition.
+	}
+	return receipt, err
+}
+
+// earlyDelivery is the outcome of the lowest rendition's delivery ahead of its bundle. After an error it is delivered again with the others.
+type earlyDelivery struct {
+	delivered job.RenditionSet
+	err       error
 }
 
 // readLowestFirst reads all results, and delivers the lowest rendition meanwhile if the others are slow, as on a full link.
-func (d *Dispatcher) readLowestFirst(ctx context.Context, u *upload, outcomes []workerproto.Outcome) (contents []*buffer.Buffer, delivered job.RenditionSet, err error) {
+func (d *Dispatcher) readLowestFirst(ctx context.Context, u *upload, outcomes []workerproto.Outcome) (contents []*buffer.Buffer, early earlyDelivery, err error) {
 	lowest, err := d.readResults(u, nil, 1)
 	if err != nil {
-		return lowest, 0, err
+		return lowest, early, err
 	}
 	deliveryErr := make(chan error, 1)
 	timer := time.AfterFunc(maxLowestRenditionDelay, func() { deliveryErr <- d.deliverResults(ctx, u, job.LowestRendition, lowest, outcomes) })
 	contents, err = d.readResults(u, lowest, len(u.grant.Outputs))
 	if timer.Stop() {
-		return contents, 0, err
+		return contents, early, err
 	}
-	if <-deliveryErr == nil { // Otherwise it is delivered again with the others.
-		delivered = job.LowestRendition
+	if early.err = <-deliveryErr; early.err == nil {
+		early.delivered = job.LowestRendition
 	}
 	if errors.Is(err, replica.ErrTruncated) {
 		err = errors.New(err.Error()) // The lowest rendition may be committed, so the response must not be a refusal.
 	}
-	return contents, delivered, err
+	return contents, early, err
 }
 
 // deliverResults commits those of the open jobs that contents complete, and sets the outcomes of all open jobs.
