@@ -32,8 +32,10 @@ type channel struct {
 	segments      map[int64]*segment
 	uploads       []*upload
 	uploadedParts map[uploadKey]*uploadedParts
-	listedParts   map[int64]*listedParts // Of the source, by sequence number.
-	objects       map[uint64]*object     // By the hash of the path.
+	listedParts   map[entryKey]*listedParts
+	// hasPartJobs is set once a rendition has shown a part. Its segments whose source has parts are then checked by parts.
+	hasPartJobs bool
+	objects     map[uint64]*object // By the hash of the path.
 	// pathHashes is a ring of the latest published paths; pathCount counts all of them.
 	pathHashes []uint64
 	pathCount  int
@@ -54,6 +56,8 @@ type segment struct {
 	entries     []entry // By playlist index.
 	// shortWindowAt is the time of a response that began with this segment and had too few entries.
 	shortWindowAt time.Duration
+	// hasVariantParts is set at the settlement if the renditions were decided part by part.
+	hasVariantParts bool
 }
 
 // entry is one segment in one playlist.
@@ -64,6 +68,7 @@ type entry struct {
 	discontinuitySequence int64
 	dateHash              uint64
 	workerEvents          []workerEvent
+	publishedShare        float64 // As in history.EntryOutcome.
 }
 
 // listing bounds the time at which an entry was appended.
@@ -105,7 +110,7 @@ func newChannel(c *Checker, s *stripe, name string) *channel {
 		playlists:     make([]playlistState, len(c.playlistNames)),
 		segments:      map[int64]*segment{},
 		uploadedParts: map[uploadKey]*uploadedParts{},
-		listedParts:   map[int64]*listedParts{},
+		listedParts:   map[entryKey]*listedParts{},
 		objects:       map[uint64]*object{},
 		shedRuns:      make([]shedRun, len(c.shedding.steps)),
 	}
@@ -149,13 +154,17 @@ func (ch *channel) settleSegment(s *segment, isEndOfRun bool) {
 		ch.matchUnacknowledgedUpload(s, isEndOfRun)
 	}
 	ch.checkEntriesMatch(s)
-	ch.checkFallbacks(s)
+	if s.hasVariantParts = ch.hasVariantParts(s); !s.hasVariantParts {
+		ch.checkFallbacks(s)
+	}
 	ch.checkShedOrder(s)
+	ch.checkConcatenations(s)
 	if s.upload == nil {
 		return
 	}
 	ch.checkSource(s)
 	ch.checkParts(s)
+	ch.checkVariantParts(s)
 	ch.checkWindow(s)
 	ch.checkObjects(s)
 	ch.checkRenditionEntries(s)
@@ -180,7 +189,7 @@ func (ch *channel) buildOutcome(s *segment) history.SegmentOutcome {
 	}
 	for index := range outcome.Entries {
 		e := &s.entries[index+1]
-		outcome.Entries[index] = history.EntryOutcome{State: e.state, Pixels: s.upload.pixels[index], ListedAt: e.listedAt}
+		outcome.Entries[index] = history.EntryOutcome{State: e.state, Pixels: s.upload.pixels[index], ListedAt: e.listedAt, PublishedShare: e.publishedShare}
 		if accepted := slices.IndexFunc(e.workerEvents, workerEvent.isAccepted); accepted >= 0 {
 			outcome.Entries[index].ResultAt = e.workerEvents[accepted].start
 		}
@@ -215,7 +224,7 @@ func (ch *channel) evictState(now time.Duration) {
 		}
 		return now-u.latestEnd > stateLifetime
 	})
-	maps.DeleteFunc(ch.listedParts, func(sequence int64, _ *listedParts) bool { return sequence < ch.settledBelow-keptSegmentCount })
+	maps.DeleteFunc(ch.listedParts, func(key entryKey, _ *listedParts) bool { return key.sequence < ch.settledBelow-keptSegmentCount })
 	if now >= ch.nextEvictionAt {
 		maps.DeleteFunc(ch.uploadedParts, func(_ uploadKey, u *uploadedParts) bool { return now-u.latestEnd > stateLifetime })
 		ch.nextEvictionAt = now + settleDelay

@@ -98,6 +98,10 @@ func (c *Checker) Record(event history.Event) {
 		c.updateChannel(event.Channel, event.Time, func(ch *channel) { ch.endedBroadcasts = appendBroadcast(ch.endedBroadcasts, event.Broadcast) })
 	case history.PlaylistResponse:
 		index := c.findPlaylist(event.Rendition)
+		if event.IsVariant {
+			c.updateChannel(event.Channel, event.End, func(ch *channel) { ch.addSourceVariant(&event) })
+			return
+		}
 		c.updateChannel(event.Channel, event.End, func(ch *channel) { ch.addResponse(index, &event) })
 	case history.ObjectFetch:
 		c.updateChannel(event.Channel, event.End, func(ch *channel) { ch.addFetch(&event) })
@@ -105,7 +109,7 @@ func (c *Checker) Record(event history.Event) {
 		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)}, workerEvent{start: event.Time, end: event.Time})
 	case history.ResultUpload:
 		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)},
-			workerEvent{isResult: true, hash: event.Hash, start: event.Start, end: event.End, status: event.Status})
+			workerEvent{isResult: true, hash: event.Hash, partCount: event.PartCount, start: event.Start, end: event.End, status: event.Status})
 	case history.ServerFault:
 		c.faults.add(event)
 	}

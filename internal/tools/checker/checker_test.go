@@ -82,7 +82,7 @@ func TestHistories(t *testing.T) {
 	insertResult := func(start time.Duration, hash uint64, status int) eventEdit {
 		return insertEvents(start, history.ResultUpload{Channel: "channel-0", Rendition: "high", Sequence: 5, Hash: hash, Start: start, End: start + millisecond, Status: status})
 	}
-	saltHigh := editFetch("high-5.ts", func(f *history.ObjectFetch) { f.IsSalted = true })
+	saltHigh := editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Claim.Salt = 1 })
 	refuseSlice := editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 0, 410 })
 	killServer := insertEvents(23*second, history.ServerFault{Server: "a", Action: "kill", Time: 23 * second})
 	rewind := func(r *history.PlaylistResponse) { r.Body = reference.renderPlaylist(segments, 0, 21*second) }
@@ -381,4 +381,18 @@ func BenchmarkRecord(b *testing.B) {
 		require.Zero(b, checkEvents(b, events).Verdict.Coverage.ViolationCount)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(events)), "ns/event")
+}
+
+func TestShortWindowOfASlowPublisher(t *testing.T) {
+	for interval, expectedKinds := range map[time.Duration]string{11 * second: "window_short", 13 * second: ""} {
+		m := newModel(1, 12)
+		m.windowLength = 5
+		for sequence, s := range m.channels[0] {
+			s.savedAt += time.Duration(sequence) * (interval - 4*second)
+			for index := range s.entries {
+				s.entries[index].listedAt = s.savedAt + time.Duration(index)*second
+			}
+		}
+		requireKinds(t, expectedKinds, checkEvents(t, m.recordEvents()))
+	}
 }

@@ -18,6 +18,7 @@ type jobKey struct {
 type workerEvent struct {
 	isResult   bool
 	hash       uint64
+	partCount  int
 	start, end time.Duration
 	status     int
 }
@@ -56,6 +57,7 @@ func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
 		if event.isResult {
 			ch.stripe.coverage.ResultCount++
 		}
+		ch.hasPartJobs = ch.hasPartJobs || event.partCount > 0
 		if key.sequence >= ch.settledBelow {
 			e := &ch.ensureSegment(key.sequence, event.end).entries[key.playlistIndex]
 			e.workerEvents = append(e.workerEvents, event)
@@ -79,8 +81,8 @@ func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
 func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 	e := &s.entries[index]
 	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy(), dueBy: s.getDueBy(), events: e.workerEvents}
-	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
-		job.isRead, job.isSalted, job.hash = o.isRead, o.isSalted, o.hash
+	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published && !s.hasVariantParts {
+		job.isRead, job.isSalted, job.hash = o.isRead, o.claim.Salt != 0, o.hash
 	}
 	return job
 }

@@ -16,9 +16,9 @@ type object struct {
 	firstSeenAt time.Duration
 	isRead      bool
 	hash        uint64
+	crc         uint32
 	size        int
 	claim       history.Claim
-	isSalted    bool
 	failure     *fetchFailure
 }
 
@@ -41,7 +41,7 @@ func (ch *channel) addFetch(fetch *history.ObjectFetch) {
 	case fetch.Status != 200:
 		ch.addFetchFailure(o, *fetch)
 	case !o.isRead:
-		o.isRead, o.hash, o.size, o.claim, o.isSalted = true, fetch.Hash, fetch.Size, fetch.Claim, fetch.IsSalted
+		o.isRead, o.hash, o.crc, o.size, o.claim = true, fetch.Hash, fetch.CRC, fetch.Size, fetch.Claim
 	case o.hash != fetch.Hash || o.size != fetch.Size:
 		ch.checker.violations.add(objectChanged, location{channel: ch.name}, fetch.End,
 			"%s served %s with %d bytes and hash %x; earlier it had %d bytes and hash %x", fetch.Server, fetch.Path, fetch.Size, fetch.Hash, o.size, o.hash)
@@ -64,13 +64,13 @@ func (ch *channel) addFetchFailure(o *object, fetch history.ObjectFetch) {
 func (ch *channel) checkObjects(s *segment) {
 	for index := range s.entries {
 		o := ch.objects[s.entries[index].pathHash]
-		if o == nil || s.entries[index].state != history.Published {
+		if o == nil || s.entries[index].state != history.Published && !s.hasVariantParts {
 			continue
 		}
 		if o.failure != nil {
 			ch.checkAvailability(s, index, o, s.upload.firstStart, s.entries[index].listedAt)
 		}
-		if o.isRead {
+		if o.isRead && (index == sourceIndex || !s.hasVariantParts) {
 			ch.stripe.coverage.ObjectCount++
 			ch.checkContent(s, index, o)
 		}
@@ -97,7 +97,7 @@ func (ch *channel) checkContent(s *segment, index int, o *object) {
 		return
 	}
 	rendition := ch.checker.options.Ladder[index-1]
-	expected := history.Claim{SourceHash: u.hash, Width: rendition.Width, Height: rendition.Height}
+	expected := history.Claim{SourceHash: u.hash, Width: rendition.Width, Height: rendition.Height, Salt: o.claim.Salt}
 	if rendition.Width == 0 {
 		expected.Width, expected.Height = o.claim.Width, o.claim.Height
 	}

@@ -24,6 +24,7 @@ type parsedPlaylist struct {
 	isEnded       bool
 	entries       []parsedEntry
 	partTarget    time.Duration
+	partHoldBack  time.Duration
 	parts         []parsedPart
 	open          parsedEntry // Has the tags and parts that follow the last URI.
 }
@@ -92,6 +93,10 @@ func (p *parsedPlaylist) parseTag(line []byte, pending *parsedEntry) (err error)
 		pending.duration, err = parseDuration(value)
 	case "#EXT-X-PART-INF":
 		p.partTarget, err = parseDuration(findAttribute(value, "PART-TARGET="))
+	case "#EXT-X-SERVER-CONTROL":
+		if holdBack := findAttribute(value, "PART-HOLD-BACK="); holdBack != nil {
+			p.partHoldBack, err = parseDuration(holdBack)
+		}
 	case "#EXT-X-PART":
 		part := parsedPart{uri: bytes.Trim(findAttribute(value, "URI="), `"`)}
 		if part.duration, err = parseDuration(findAttribute(value, "DURATION=")); p.partTarget == 0 || len(part.uri) == 0 || pending.duration != 0 {

@@ -11,7 +11,13 @@ import (
 // durationTolerance covers the rounding of a segment's part durations to microseconds.
 const durationTolerance = 100 * time.Microsecond
 
-// listedParts holds the parts of one source segment, from all responses.
+// entryKey names one segment in one playlist of a channel.
+type entryKey struct {
+	playlistIndex int
+	sequence      int64
+}
+
+// listedParts holds the parts of one entry, from all responses.
 type listedParts struct {
 	parts      []listedPart
 	isComplete bool // A response has listed them with the segment's EXTINF.
@@ -37,7 +43,9 @@ type uploadedParts struct {
 	parts []history.UploadedPart
 	// uploadedAt has the end of each part's first attempt, and prefixes the segment as each open attempt had it.
 	uploadedAt []time.Duration
-	prefixes   []*upload
+	// savedBy has the end of each part's first acknowledgement.
+	savedBy  []time.Duration
+	prefixes []*upload
 	// savedCount parts were acknowledged under sequence by an open attempt.
 	savedCount int
 	sequence   int64
@@ -67,6 +75,9 @@ func (ch *channel) addPartUpload(attempt *history.Upload) {
 	}
 	for len(u.parts) < len(attempt.Parts) {
 		u.parts, u.uploadedAt = append(u.parts, attempt.Parts[len(u.parts)]), append(u.uploadedAt, uploadedAt)
+	}
+	for attempt.IsAcknowledged() && len(u.savedBy) < len(attempt.Parts) {
+		u.savedBy = append(u.savedBy, attempt.End)
 	}
 	if u.latestEnd = max(u.latestEnd, attempt.End); !attempt.IsOpen {
 		return
@@ -115,48 +126,65 @@ func (n *newestPart) advance(position partPosition, at time.Duration) {
 	}
 }
 
-// addParts checks the parts of a response, before advancePlaylist.
-func (ch *channel) addParts(index int, parsed *parsedPlaylist, response *history.PlaylistResponse) {
-	if index != sourceIndex {
-		if len(parsed.parts) > 0 {
-			ch.reportViolation(playlistSyntax, index, parsed.firstSequence, response.End, "%s lists parts of a rendition", response.Server)
-		}
+// addSourceVariant checks a response with IsVariant. It may be behind the source's own playlist, but has the same entries.
+func (ch *channel) addSourceVariant(response *history.PlaylistResponse) {
+	ch.stripe.coverage.PlaylistCount++
+	parsed := &ch.stripe.parsed
+	if response.Status != 200 {
+		return
+	} else if err := parsed.parse(response.Body, response.IsFilled); err != nil {
+		ch.reportViolation(playlistSyntax, sourceIndex, ch.playlists[sourceIndex].nextSequence, response.End, "response of %s: %v", response.Server, err)
 		return
 	}
 	for offset := range parsed.entries {
-		ch.addSegmentParts(parsed.firstSequence+int64(offset), parsed, &parsed.entries[offset], response)
+		ch.addEntry(sourceIndex, parsed.firstSequence+int64(offset), &parsed.entries[offset], response)
 	}
-	ch.addSegmentParts(parsed.getNextSequence(), parsed, &parsed.open, response)
+	ch.addParts(sourceIndex, parsed, response)
+}
+
+// addParts checks the parts of a response, before advancePlaylist.
+func (ch *channel) addParts(index int, parsed *parsedPlaylist, response *history.PlaylistResponse) {
+	ch.hasPartJobs = ch.hasPartJobs || index != sourceIndex && len(parsed.parts) > 0
+	for offset := range parsed.entries {
+		ch.addSegmentParts(entryKey{index, parsed.firstSequence + int64(offset)}, parsed, &parsed.entries[offset], response)
+	}
+	ch.addSegmentParts(entryKey{index, parsed.getNextSequence()}, parsed, &parsed.open, response)
 
 	p, position := &ch.playlists[index], partPosition{parsed.getNextSequence(), len(parsed.getParts(&parsed.open))}
-	if !response.IsCached && position.isBefore(p.listedPart.partPosition) && p.listedPart.count > 0 && p.listedPart.knownAt < response.Start {
-		ch.reportViolation(playlistStale, index, p.listedPart.sequence, response.End,
-			"%s answered a request from %v without part %d, which was listed by %v", response.Server, response.Start, p.listedPart.count-1, p.listedPart.knownAt)
-	} else if !response.IsCached && position.isBefore(p.savedPart.partPosition) && p.savedPart.knownAt < response.Start {
+	newest := &p.listedPart
+	if response.IsVariant {
+		newest = &p.variantPart
+	}
+	if p.partHoldBack = max(p.partHoldBack, parsed.partHoldBack); !response.IsCached && position.isBefore(newest.partPosition) &&
+		(newest.count > 0 || response.IsVariant) && newest.knownAt < response.Start {
+		ch.reportViolation(playlistStale, index, newest.sequence, response.End,
+			"%s answered a request from %v with fewer than the %d parts that were listed by %v", response.Server, response.Start, newest.count, newest.knownAt)
+	} else if !response.IsCached && !response.IsVariant && position.isBefore(p.savedPart.partPosition) && p.savedPart.knownAt < response.Start {
 		ch.reportViolation(sourceLost, index, p.savedPart.sequence, response.End,
 			"%s answered a request from %v without part %d, which was acknowledged at %v", response.Server, response.Start, p.savedPart.count-1, p.savedPart.knownAt)
 	}
-	p.listedPart.advance(position, response.End)
+	newest.advance(position, response.End)
 	if awaited := (partPosition{response.BlockingSequence, response.BlockingPartCount}); awaited.count > 0 && position.isBefore(awaited) && !parsed.isEnded {
 		ch.reportViolation(playlistStale, index, awaited.sequence, response.End, "%s answered a blocking reload without part %d", response.Server, awaited.count-1)
 	}
 }
 
-func (ch *channel) addSegmentParts(sequence int64, parsed *parsedPlaylist, e *parsedEntry, response *history.PlaylistResponse) {
-	parts, listed, isComplete := parsed.getParts(e), ch.listedParts[sequence], e.uri != nil
+func (ch *channel) addSegmentParts(key entryKey, parsed *parsedPlaylist, e *parsedEntry, response *history.PlaylistResponse) {
+	sequence := key.sequence
+	parts, listed, isComplete := parsed.getParts(e), ch.listedParts[key], e.uri != nil
 	if sequence < ch.settledBelow-keptSegmentCount || len(parts) == 0 && (listed == nil || !isComplete) {
 		return
 	}
 	dateHash := maphash.Bytes(ch.checker.seed, e.date)
 	if listed == nil {
 		listed = &listedParts{dateHash: dateHash, discontinuitySequence: e.discontinuitySequence}
-		ch.listedParts[sequence] = listed
+		ch.listedParts[key] = listed
 	}
 	if listed.dateHash != dateHash || listed.discontinuitySequence != e.discontinuitySequence {
-		ch.reportViolation(entryChanged, sourceIndex, sequence, response.End, "%s lists it with another date or discontinuity than its first part had", response.Server)
+		ch.reportViolation(entryChanged, key.playlistIndex, sequence, response.End, "%s lists it with another date or discontinuity than its first part had", response.Server)
 	}
 	if len(parts) > 0 && (isComplete && len(parts) < len(listed.parts) || listed.isComplete && len(parts) > len(listed.parts)) {
-		ch.reportViolation(partChanged, sourceIndex, sequence, response.End, "%s lists %d parts, and an earlier response %d, of a complete segment", response.Server, len(parts), len(listed.parts))
+		ch.reportViolation(partChanged, key.playlistIndex, sequence, response.End, "%s lists %d parts, and an earlier response %d, of a complete segment", response.Server, len(parts), len(listed.parts))
 		return
 	}
 	var duration time.Duration
@@ -164,29 +192,29 @@ func (ch *channel) addSegmentParts(sequence int64, parsed *parsedPlaylist, e *pa
 		uriHash := maphash.Bytes(ch.checker.seed, part.uri)
 		if duration += part.duration; index == len(listed.parts) {
 			listed.parts = append(listed.parts, listedPart{
-				listing: listing{state: history.Published, listedAt: response.End, absence: ch.playlists[sourceIndex].nextAbsence},
-				uriHash: uriHash, duration: part.duration, pathHash: ch.checkURI(sourceIndex, sequence, response.End, string(part.uri), true),
+				listing: listing{state: history.Published, listedAt: response.End, absence: ch.playlists[key.playlistIndex].nextAbsence},
+				uriHash: uriHash, duration: part.duration, pathHash: ch.checkURI(key.playlistIndex, sequence, response.End, string(part.uri), true),
 			})
 			if part.duration > parsed.partTarget {
-				ch.reportViolation(targetDuration, sourceIndex, sequence, response.End, "part %d lasts %v, and the part target is %v", index, part.duration, parsed.partTarget)
+				ch.reportViolation(targetDuration, key.playlistIndex, sequence, response.End, "part %d lasts %v, and the part target is %v", index, part.duration, parsed.partTarget)
 			}
 		}
 		known := &listed.parts[index]
 		if known.listedAt = min(known.listedAt, response.End); known.uriHash != uriHash || known.duration != part.duration {
-			ch.reportViolation(partChanged, sourceIndex, sequence, response.End,
+			ch.reportViolation(partChanged, key.playlistIndex, sequence, response.End,
 				"%s lists part %d as %s with %v; at %v it had %v (URI changed: %t)", response.Server, index, part.uri, part.duration, known.listedAt, known.duration, known.uriHash != uriHash)
 		}
 	}
 	if isComplete && len(parts) > 0 {
 		if listed.isComplete = true; (duration - e.duration).Abs() > durationTolerance {
-			ch.reportViolation(partChanged, sourceIndex, sequence, response.End, "%s lists parts of %v for a segment of %v", response.Server, duration, e.duration)
+			ch.reportViolation(partChanged, key.playlistIndex, sequence, response.End, "%s lists parts of %v for a segment of %v", response.Server, duration, e.duration)
 		}
 	}
 }
 
 // checkParts compares the listed and fetched parts of a settled segment with the uploaded ones.
 func (ch *channel) checkParts(s *segment) {
-	uploaded, listed := ch.uploadedParts[uploadKey{s.upload.broadcast, s.upload.index}], ch.listedParts[s.sequence]
+	uploaded, listed := ch.uploadedParts[uploadKey{s.upload.broadcast, s.upload.index}], ch.listedParts[entryKey{sourceIndex, s.sequence}]
 	if uploaded != nil && uploaded.savedCount > 0 && (uploaded.sequence != s.sequence || uploaded.savedCount > s.upload.partCount) {
 		ch.reportViolation(sourceLost, sourceIndex, s.sequence, s.getSavedBy(),
 			"%s has %d parts, but %d were acknowledged under sequence %d", s.describeUpload(), s.upload.partCount, uploaded.savedCount, uploaded.sequence)

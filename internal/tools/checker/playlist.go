@@ -12,12 +12,14 @@ import (
 
 const (
 	minWindowLength = 6
-	// keptPathCount published paths of a channel are tested for reuse: 54 minutes of the default ladder.
+	// keptPathCount published paths of a channel are tested for reuse: 54 minutes of the default ladder, or 6 with parts.
 	keptPathCount = 4096
 	// maxPollingBreak is the longest time without a pending request that counts as continuous polling.
 	maxPollingBreak = time.Second
 	// offlineDelay is the least time after its last source segment at which a channel may be offline.
 	offlineDelay = 12 * time.Second
+	// minOutdatedAge is the least age at which a segment of a slow publisher leaves even a short window.
+	minOutdatedAge = offlineDelay + 48*time.Second
 )
 
 // playlistState summarizes the responses for one playlist, in both views and from all servers.
@@ -34,6 +36,9 @@ type playlistState struct {
 	polledUntil time.Duration
 	// listedPart is the end of the longest response, and savedPart that of the newest acknowledged parts.
 	listedPart, savedPart newestPart
+	// variantPart is listedPart for the responses with IsVariant.
+	variantPart  newestPart
+	partHoldBack time.Duration
 }
 
 func (ch *channel) addResponse(index int, response *history.PlaylistResponse) {
@@ -237,8 +242,11 @@ func (ch *channel) addWindowLength(parsed *parsedPlaylist, response *history.Pla
 	}
 }
 
-// checkWindow allows a short window only from the start of a broadcast, or after an ended playlist.
+// checkWindow allows a short window only from the start of a broadcast, after an ended playlist, or after an outdated segment.
 func (ch *channel) checkWindow(s *segment) {
+	if previous := ch.segments[s.sequence-1]; previous != nil && previous.upload != nil && s.shortWindowAt >= previous.upload.firstStart+minOutdatedAge {
+		return
+	}
 	if s.shortWindowAt != 0 && s.upload.index != 0 && s.sequence != ch.playlists[sourceIndex].endedBelow {
 		ch.reportViolation(windowShort, sourceIndex, s.sequence, s.shortWindowAt,
 			"a playlist has fewer than %d entries and starts inside a broadcast, at %s", minWindowLength, s.describeUpload())

@@ -30,6 +30,8 @@ var (
 	windowShort    = kind{"append-only", "window_short"}
 	entryChanged   = kind{"append-only", "entry_changed"}
 	partChanged    = kind{"append-only", "part_changed"}
+	partSpliced    = kind{"append-only", "part_spliced"}
+	partsDiffer    = kind{"append-only", "parts_differ"}
 	entryMismatch  = kind{"append-only", "entry_mismatch"}
 	uriReused      = kind{"append-only", "uri_reused"}
 	objectMissing  = kind{"append-only", "object_missing"}
@@ -38,6 +40,7 @@ var (
 	objectWrong    = kind{"append-only", "object_wrong"}
 	entryLate      = kind{"gaps", "entry_late"}
 	appendLate     = kind{"gaps", "append_late"}
+	partLate       = kind{"gaps", "part_late"}
 	gapFallback    = kind{"gaps", "gap_fallback"}
 	gapReason      = kind{"gaps", "gap_reason"}
 	resultLate     = kind{"gaps", "result_late"}

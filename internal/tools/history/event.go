@@ -77,6 +77,7 @@ type PlaylistResponse struct {
 	Channel, Rendition string
 	IsFilled           bool // The request was for filled.m3u8 instead of index.m3u8.
 	IsCached           bool // A cache answered, so the response may be older than the request.
+	IsVariant          bool // It is the source's playlist of master.m3u8, which lists a part only with the renditions'.
 	IsBlocking         bool // The request had _HLS_msn=BlockingSequence.
 	BlockingSequence   int64
 	BlockingPartCount  int // The request also had _HLS_part, which is one less, unless this is 0.
@@ -94,15 +95,17 @@ type ObjectFetch struct {
 	Start, End time.Duration
 	Status     int
 	Hash       uint64
+	CRC        uint32 // CRC-32C. Unlike Hash, that of a concatenation follows from those of its pieces.
 	Size       int
 	Claim      Claim // Zero for a source segment and for real video.
-	IsSalted   bool  // It is a synthetic rendition with a salt, which only the load tool's workers add.
 }
 
 // Claim is what the header of a synthetic rendition says about its origin.
 type Claim struct {
 	SourceHash    uint64
 	Width, Height int
+	Salt          uint64 // Names one of the load tool's workers; 0 for any other.
+	FirstIndex    int    // Of the attempt's first part. In a part, SourceHash is that of the source's part.
 }
 
 // JobStart is a worker's receipt of a job.
@@ -118,6 +121,7 @@ type ResultUpload struct {
 	Channel, Rendition string
 	Sequence           int64
 	Hash               uint64 // 0 for a slice, unless the server has named the hash of the joined result.
+	PartCount          int    // Unless it is 0, the upload is the part before this index, which gets no answer.
 	Start, End         time.Duration
 	Status             int
 }

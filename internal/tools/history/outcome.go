@@ -49,6 +49,8 @@ type EntryOutcome struct {
 	ResultAt time.Duration
 	// AssignedAt is when a worker first received the job; 0 if it is not known.
 	AssignedAt time.Duration
+	// PublishedShare is, for a Missed entry with parts, the share of its duration that has the rendition's own pictures.
+	PublishedShare float64
 }
 
 // Violation is evidence that a promise was broken.
@@ -76,14 +78,17 @@ type Verdict struct {
 
 // Coverage counts what a checker has seen, and what it could not decide.
 type Coverage struct {
-	UploadCount    int64 `json:"uploads"`
-	PlaylistCount  int64 `json:"playlist_responses"`
-	FetchCount     int64 `json:"object_fetches"`
-	ResultCount    int64 `json:"result_uploads"`
-	SegmentCount   int64 `json:"segments_checked"`
-	ObjectCount    int64 `json:"objects_checked"`
-	PartCount      int64 `json:"parts_checked"`
-	ViolationCount int64 `json:"violations"`
+	UploadCount   int64 `json:"uploads"`
+	PlaylistCount int64 `json:"playlist_responses"`
+	FetchCount    int64 `json:"object_fetches"`
+	ResultCount   int64 `json:"result_uploads"`
+	SegmentCount  int64 `json:"segments_checked"`
+	ObjectCount   int64 `json:"objects_checked"`
+	PartCount     int64 `json:"parts_checked"`
+	// RenditionPartCount counts the parts of renditions whose bytes were checked, and GapPartCount those that had missed their deadline.
+	RenditionPartCount int64 `json:"rendition_parts_checked"`
+	GapPartCount       int64 `json:"rendition_parts_missed"`
+	ViolationCount     int64 `json:"violations"`
 	// InconclusiveCount counts entries that were first seen after their time limit, or never, while
 	// no request showed that they were absent at the limit.
 	InconclusiveCount int64 `json:"inconclusive_entries"`
@@ -98,6 +103,8 @@ func (c *Coverage) Add(other Coverage) {
 	c.SegmentCount += other.SegmentCount
 	c.ObjectCount += other.ObjectCount
 	c.PartCount += other.PartCount
+	c.RenditionPartCount += other.RenditionPartCount
+	c.GapPartCount += other.GapPartCount
 	c.ViolationCount += other.ViolationCount
 	c.InconclusiveCount += other.InconclusiveCount
 }

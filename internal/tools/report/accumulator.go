@@ -180,6 +180,8 @@ func (s *SecondTotals) addOutcome(previous, outcome *history.SegmentOutcome) {
 		s.PlaylistSeconds += outcome.Duration.Seconds()
 		if isPublished(entry) {
 			s.PublishedPixels += float64(entry.Pixels)
+		} else {
+			s.PublishedPixels += float64(entry.Pixels) * entry.PublishedShare
 		}
 		if index < len(previous.Entries) && previous.Entries[index].State != history.Unobserved &&
 			isPublished(previous.Entries[index]) != isPublished(entry) {

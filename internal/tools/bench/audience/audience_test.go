@@ -3,6 +3,7 @@ package audience
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -161,14 +162,13 @@ func TestWaitingViewerStartsWithWhateverIsListed(t *testing.T) {
 	require.Equal(t, "/hls/c/segments/480p30-0.ts", listEvents[history.ObjectFetch](log)[0].Path)
 }
 
-func TestSelectVariant(t *testing.T) {
+func TestListUsableVariants(t *testing.T) {
 	for maxBandwidth, expected := range map[float64]string{7e6: "source", 1.4e6: "480p30", 1e6: "160p30", 1: "160p30"} {
-		selected, isFound := selectVariant(multivariantText, maxBandwidth, false)
-		require.True(t, isFound)
-		require.Equal(t, expected, selected.rendition)
+		variants := listUsableVariants(multivariantText, maxBandwidth, false)
+		require.Equal(t, expected, variants[len(variants)-1].rendition)
 	}
-	selected, _ := selectVariant(multivariantText, 7e6, true)
-	require.Equal(t, "480p30", selected.rendition)
+	variants := listUsableVariants(multivariantText, 7e6, true)
+	require.Equal(t, "480p30", variants[len(variants)-1].rendition)
 }
 
 func TestDigestReadsTheClaimOfASyntheticResult(t *testing.T) {
@@ -177,5 +177,5 @@ func TestDigestReadsTheClaimOfASyntheticResult(t *testing.T) {
 	}, 1)
 	var fetch history.ObjectFetch
 	require.NoError(t, digestObject(strings.NewReader(string(result)), &fetch))
-	require.Equal(t, history.ObjectFetch{Hash: xxh3.Hash(result), Size: len(result), Claim: history.Claim{SourceHash: 42, Width: 640, Height: 360}, IsSalted: true}, fetch)
+	require.Equal(t, history.ObjectFetch{Hash: xxh3.Hash(result), CRC: crc32.Checksum(result, castagnoli), Size: len(result), Claim: history.Claim{SourceHash: 42, Width: 640, Height: 360, Salt: 1}}, fetch)
 }

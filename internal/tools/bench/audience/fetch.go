@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"strconv"
@@ -44,7 +45,8 @@ func (a *Audience) fetchPlaylist(ctx context.Context, r request, event history.P
 	if event.IsFilled {
 		fileName = "filled.m3u8"
 	}
-	r.path = getPlaylistDirectory(event.Channel, event.Rendition) + fileName
+	r.path = getPlaylistDirectory(event.Channel, event.Rendition) + r.window + fileName
+	event.IsVariant = r.window != "" && event.Rendition == history.SourceName
 	if event.IsBlocking {
 		r.path += "?_HLS_msn=" + strconv.FormatInt(event.BlockingSequence, 10)
 	} else {
@@ -88,7 +90,9 @@ type digester struct {
 
 var digesters = sync.Pool{New: func() any { return new(digester) }}
 
-// digestObject sets the Hash, Size, Claim and IsSalted of event.
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// digestObject sets the Hash, CRC, Size and Claim of event.
 func digestObject(body io.Reader, event *history.ObjectFetch) error {
 	d := digesters.Get().(*digester)
 	defer digesters.Put(d)
@@ -98,10 +102,9 @@ func digestObject(body io.Reader, event *history.ObjectFetch) error {
 		count, err := body.Read(d.buffer[:])
 		header = append(header, d.buffer[:min(count, claimSize-len(header))]...)
 		_, _ = d.hasher.Write(d.buffer[:count]) // It cannot fail.
-		event.Size += count
+		event.Size, event.CRC = event.Size+count, crc32.Update(event.CRC, castagnoli, d.buffer[:count])
 		if err == io.EOF {
 			event.Hash, event.Claim = d.hasher.Sum64(), parseClaim(header)
-			event.IsSalted = event.Claim != history.Claim{} && binary.LittleEndian.Uint64(header[saltOffset:]) != 0
 			return nil
 		} else if err != nil {
 			return err
@@ -113,12 +116,14 @@ const saltOffset, claimSize = 32, 40
 
 // parseClaim reads the header of a synthetic result, independently of the encoder's own validator.
 func parseClaim(header []byte) history.Claim {
-	if len(header) < claimSize || string(header[:8]) != "SPSY\x01\x00\x00\x00" {
+	if len(header) < claimSize || string(header[:6]) != "SPSY\x01\x00" {
 		return history.Claim{}
 	}
 	return history.Claim{
 		SourceHash: binary.LittleEndian.Uint64(header[8:]),
 		Width:      int(binary.LittleEndian.Uint32(header[16:])),
 		Height:     int(binary.LittleEndian.Uint32(header[20:])),
+		Salt:       binary.LittleEndian.Uint64(header[saltOffset:]),
+		FirstIndex: int(header[6]),
 	}
 }

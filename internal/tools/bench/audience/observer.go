@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -113,7 +114,7 @@ func (o *Observer) processListing(ctx context.Context, rendition string, newEntr
 		})
 	}
 	for _, e := range newEntries {
-		if e.isGap { // Its fallback is an entry of another playlist.
+		if e.isGap && !strings.Contains(e.uri, "/pieces.") { // Its fallback is an entry of another playlist.
 			continue
 		}
 		path := e.resolvePath(o.channel, rendition)

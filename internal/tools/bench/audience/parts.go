@@ -2,14 +2,19 @@ package audience
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
-// maxPartViewerConnections carry the blocking reloads of the viewers of parts to one server, over HTTP/2.
-const maxPartViewerConnections = 64
+const (
+	// maxPartViewerConnections carry the blocking reloads of the viewers of parts to one server, over HTTP/2.
+	maxPartViewerConnections = 64
+	// Before one segment in switchPeriod, a viewer of parts selects any variant that its link carries.
+	switchPeriod = 4
+)
 
 // partPosition is that of the next part that a client needs.
 type partPosition struct {
@@ -64,23 +69,36 @@ func (p mediaPlaylist) findStart() (position partPosition, offset time.Duration)
 	return position, max(0, offset)
 }
 
-// playParts continues Watch from a playlist with parts, by blocking reloads.
-func (p *player) playParts(ctx context.Context, event history.PlaylistResponse, playlist mediaPlaylist) {
+// playParts continues Watch in a channel with parts, by blocking reloads. It returns once its window has ended.
+func (p *player) playParts(ctx context.Context, event history.PlaylistResponse) {
 	a, position := p.audience, partPosition{sequence: p.nextSequence}
-	if !p.isPlaying {
-		position, p.startOffset = playlist.findStart()
-	}
-	r := request{transport: a.partReloads, timeout: reloadTimeout}
-	for status := http.StatusOK; ctx.Err() == nil; playlist, status = a.fetchPlaylist(ctx, r, event) {
+	r := request{transport: a.partReloads, timeout: reloadTimeout, window: p.variants[0].window}
+	for hasPosition := p.isPlaying; ctx.Err() == nil; {
 		r.server = a.selectServer(r.server)
-		items := playlist.listPartsFrom(position)
-		if len(items) == 0 {
-			event.IsBlocking = event.IsBlocking && status/100 != 4
-			a.sleep(ctx, retryDelay/4)
+		playlist, status := a.fetchPlaylist(ctx, r, event)
+		if status == http.StatusOK && playlist.partHoldBack == 0 && !hasPosition && r.window != "" { // Only the source has parts.
+			r.window, p.variants = "", p.variants[len(p.variants)-1:]
 			continue
 		}
-		p.playItems(ctx, items, event.Rendition)
-		position = playlist.getNextPart()
-		playlist.awaitNext(&event)
+		if status == http.StatusOK && !hasPosition {
+			hasPosition = true
+			position, p.startOffset = playlist.findStart()
+		}
+		items := playlist.listPartsFrom(position)
+		if p.playItems(ctx, items, event.Rendition); len(items) > 0 {
+			position = playlist.getNextPart()
+			playlist.awaitNext(&event)
+		}
+		switch {
+		case playlist.isEnded || status == http.StatusNotFound || status == http.StatusGone:
+			p.nextSequence = position.sequence
+			p.loadVariants(ctx)
+			return
+		case len(items) == 0:
+			event.IsBlocking = event.IsBlocking && status/100 != 4
+			a.sleep(ctx, retryDelay/4)
+		case position.index == 0 && rand.IntN(switchPeriod) == 0: // Only a segment's first part is independent.
+			event.Rendition = p.variants[rand.IntN(len(p.variants))].rendition
+		}
 	}
 }

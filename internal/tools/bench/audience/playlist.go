@@ -1,8 +1,10 @@
 package audience
 
 import (
+	"cmp"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 type mediaPlaylist struct {
 	firstSequence int64
 	entries       []entry
+	isEnded       bool
 	partHoldBack  time.Duration // 0 without parts.
 	openParts     []entry       // They follow the last entry.
 }
@@ -48,6 +51,8 @@ func parseMediaPlaylist(text string) mediaPlaylist {
 		switch {
 		case tag == "#EXT-X-MEDIA-SEQUENCE":
 			p.firstSequence, _ = strconv.ParseInt(value, 10, 64)
+		case tag == "#EXT-X-ENDLIST":
+			p.isEnded = true
 		case tag == "#EXT-X-GAP":
 			next.isGap = true
 		case tag == "#EXT-X-DISCONTINUITY":
@@ -78,29 +83,29 @@ func findAttribute(list, prefix string) string {
 	return value
 }
 
-// variantPattern captures the bandwidth, the rendition and the view of a variant.
-var variantPattern = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n([^/\n]+)/(?:b\d+-)?(filled|index)\.m3u8$`)
+// variantPattern captures the bandwidth, the rendition, the window and the view of a variant.
+var variantPattern = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n([^/\n]+)/(b\d+-)?(filled|index)\.m3u8$`)
 
 type variant struct {
 	bandwidth float64
 	rendition string
+	window    string
 	isFilled  bool
 }
 
-// selectVariant returns the highest variant within maxBandwidth, otherwise the lowest one.
+// listUsableVariants returns the variants within maxBandwidth, otherwise the lowest one, by ascending bandwidth.
 // With isCapped, it returns the source only if that is the only variant.
-func selectVariant(multivariantPlaylist string, maxBandwidth float64, isCapped bool) (selected variant, isFound bool) {
+func listUsableVariants(multivariantPlaylist string, maxBandwidth float64, isCapped bool) (variants []variant) {
 	matches := variantPattern.FindAllStringSubmatch(multivariantPlaylist, -1)
 	for _, match := range matches {
-		if isCapped && match[2] == media.SourceName && len(matches) > 1 {
-			continue
-		}
-		bandwidth, _ := strconv.ParseFloat(match[1], 64)
-		isUpgrade := bandwidth > selected.bandwidth && bandwidth <= maxBandwidth
-		isNeededDowngrade := bandwidth < selected.bandwidth && selected.bandwidth > maxBandwidth
-		if !isFound || isUpgrade || isNeededDowngrade {
-			selected, isFound = variant{bandwidth: bandwidth, rendition: match[2], isFilled: match[3] == "filled"}, true
+		if !isCapped || match[2] != media.SourceName || len(matches) == 1 {
+			bandwidth, _ := strconv.ParseFloat(match[1], 64)
+			variants = append(variants, variant{bandwidth: bandwidth, rendition: match[2], window: match[3], isFilled: match[4] == "filled"})
 		}
 	}
-	return selected, isFound
+	slices.SortStableFunc(variants, func(a, b variant) int { return cmp.Compare(a.bandwidth, b.bandwidth) })
+	for len(variants) > 1 && variants[len(variants)-1].bandwidth > maxBandwidth {
+		variants = variants[:len(variants)-1]
+	}
+	return variants
 }

@@ -160,6 +160,7 @@ type request struct {
 	transport *http.Transport
 	server    *server
 	path      string // With the query.
+	window    string // For fetchPlaylist: the prefix that master.m3u8 gives a playlist's name, if it is used.
 	timeout   time.Duration
 	isPinned  bool // It continues when its server fails a probe.
 }

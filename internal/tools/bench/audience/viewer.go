@@ -33,6 +33,7 @@ type Viewer struct {
 type player struct {
 	Viewer
 	audience     *Audience
+	variants     []variant // The last is the highest that the link carries.
 	isPlaying    bool
 	nextSequence int64         // Of the next segment to download.
 	bufferEnd    time.Duration // When the buffer will be empty.
@@ -45,10 +46,10 @@ func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
 	clock := a.options.Clock
 	p := &player{Viewer: viewer, audience: a, bufferEnd: clock.Now() + StartTimeout}
 	defer p.recordStall()
-	selected, isFound := p.loadVariant(ctx)
-	if !isFound {
+	if !p.loadVariants(ctx) {
 		return
 	}
+	selected := p.variants[len(p.variants)-1]
 	event := history.PlaylistResponse{Channel: viewer.Channel, Rendition: selected.rendition, IsFilled: selected.isFilled}
 	r := request{transport: a.transfers, timeout: transferTimeout}
 	for reloadTime := time.Duration(0); clock.SleepUntil(ctx, reloadTime); {
@@ -60,7 +61,8 @@ func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
 		case status != http.StatusOK:
 			reloadTime = loadTime + retryDelay
 		case playlist.partHoldBack > 0:
-			p.playParts(ctx, event, playlist)
+			p.playParts(ctx, event)
+			reloadTime = loadTime + time.Second
 		case p.playEntries(ctx, playlist, selected.rendition):
 			reloadTime = loadTime + media.TargetDuration
 		default:
@@ -69,19 +71,19 @@ func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
 	}
 }
 
-// loadVariant retries until it has read master.m3u8 or ctx ends.
-func (p *player) loadVariant(ctx context.Context) (variant, bool) {
+// loadVariants retries until it has read master.m3u8 or ctx ends.
+func (p *player) loadVariants(ctx context.Context) bool {
 	a := p.audience
 	r := request{transport: a.transfers, path: "/hls/" + p.Channel + "/master.m3u8", timeout: transferTimeout}
 	for {
 		r.server = a.selectServer(r.server)
 		if text, status := fetchText(ctx, r); status == http.StatusOK {
-			if selected, isFound := selectVariant(string(text), usableLinkShare*p.LinkRate, p.IsCapped); isFound {
-				return selected, true
+			if p.variants = listUsableVariants(string(text), usableLinkShare*p.LinkRate, p.IsCapped); len(p.variants) > 0 {
+				return true
 			}
 		}
 		if !a.sleep(ctx, time.Second) {
-			return variant{}, false
+			return false
 		}
 	}
 }
