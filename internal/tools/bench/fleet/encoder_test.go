@@ -32,7 +32,7 @@ func TestTimerEncoderFollowsThePlanAndSaltsItsResults(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			change := scenario.SpeedChange{Interval: scenario.Interval{Start: time.Second, End: test.changeEnd}, Factor: test.factor}
-			e := &timerEncoder{onPhase: func(report.Phase, string, time.Duration) {}, 
+			e := &timerEncoder{onPhase: func(report.Phase, string, time.Duration) {},
 				plan: &scenario.Plan{SlotPixelRate: 100}, clock: runclock.New(),
 				worker: &scenario.Worker{Index: index, Speed: 1, Changes: []scenario.SpeedChange{change}},
 			}
