@@ -16,7 +16,7 @@ security:
 tags:
   - {name: channels, description: The channels and their stream keys.}
   - {name: ingest, description: Publishing over HTTP. RTMP and SRT have their own listeners.}
-  - {name: playback, description: "HLS and a player. The routes under /hls/ are also on the viewer listener, and allow any origin. If the cluster has an origin secret, they need it in `Sparecast-Origin-Secret`, or on the main listener an admin token."}
+  - {name: playback, description: "HLS and a player. The routes under /hls/ are also on the viewer listener, and allow any origin. If the cluster has an origin secret, they need it in `Sparecast-Origin-Secret`, or on the main listener an admin token. Each route of a channel also takes the element `t~TOKEN/` after its name, without which a signed channel answers 403."}
   - {name: access, description: Tokens and worker pools.}
   - {name: cluster, description: "Status, servers and backups."}
   - {name: workers, description: The routes that `sparecast worker` uses.}
@@ -167,6 +167,30 @@ paths:
       parameters: [{$ref: "#/components/parameters/ifMatch"}]
       responses:
         "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/playback-tokens:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    post:
+      operationId: createPlaybackToken
+      tags: [access]
+      summary: Sign a token for a viewer
+      description: The newest generated signing key signs it. If there is none, one is generated. The token is not stored.
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {expires_in: {type: string, default: 1h, description: From 1s to 720h.}}}}}
+      responses:
+        "201":
+          description: The token.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, key_id, expires_at, playlist_url, watch_url]
+                properties:
+                  token: {type: string, description: "Insert `t~TOKEN/` after `/hls/{channel}/` in any URL of the channel."}
+                  key_id: {type: string}
+                  expires_at: {type: string, format: date-time}
+                  playlist_url: {type: string}
+                  watch_url: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/viewers:
     put:
@@ -374,6 +398,24 @@ paths:
         "206": {description: The requested range., content: {video/mp2t: {}}}
         "304": {description: The `ETag` matches.}
         default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/cache-scope:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getCacheScope
+      tags: [playback]
+      summary: Check a viewer's token for an edge cache
+      description: >-
+        Ask with the viewer's `t~TOKEN/`, if it has one. Requests with the same scope may share cache entries, whose keys then omit the token.
+        A response under a token is `private`, unless the request has the header `Sparecast-Checks-Tokens`.
+      security: []
+      responses:
+        "204":
+          description: "The answer, which may be cached as its `Cache-Control` says."
+          headers:
+            Sparecast-Cache-Scope:
+              description: "The channel's ID for a valid token. `public`: remove the token. `none`: pass the request on, and use no cached response."
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /hls/:
     options:
       operationId: getPreflight
@@ -468,6 +510,51 @@ paths:
       responses:
         "204": {description: The token is revoked.}
         "409": {$ref: "#/components/responses/Error", description: It is the last admin token without expiry.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/signing-keys:
+    get:
+      operationId: listSigningKeys
+      tags: [access]
+      summary: List the keys that verify playback tokens, oldest first
+      responses:
+        "200":
+          description: The keys, also revoked ones.
+          content: {application/json: {schema: {type: object, required: [signing_keys], properties: {signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createSigningKey
+      tags: [access]
+      summary: Generate a key pair, or import a public key
+      description: >-
+        A playback token is a JWT of at most 1,024 bytes, with the algorithm ES256 and the key's `id` as the header `kid`.
+        Its claims are `sub` (the channel's name), `exp`, and optionally `nbf` and `channel_id`. Without `channel_id`, it also admits to a later channel of that name.
+        A restore keeps the keys, but gives channels new IDs.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                public_key: {type: string, description: A P-256 key in PEM. Omit it to generate a pair.}
+                description: {type: string, maxLength: 200}
+      responses:
+        "201":
+          description: The key.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/SigningKey"}]
+                properties:
+                  private_key: {type: string, description: "Of a generated pair, as PKCS #8 in PEM. It cannot be read again."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/signing-keys/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: revokeSigningKey
+      tags: [access]
+      summary: Revoke a key and all its tokens for good
+      responses:
+        "204": {description: The key is revoked.}
         default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     post:
@@ -897,6 +984,15 @@ components:
         revoked_at: {type: string, format: date-time}
         token: {type: string, description: The secret; only in the response that created it.}
         sha256: {type: string, description: The secret's hash; only in a backup.}
+    SigningKey:
+      type: object
+      required: [id, public_key]
+      properties:
+        id: {type: string}
+        public_key: {type: string}
+        description: {type: string}
+        created_at: {type: string, format: date-time}
+        revoked_at: {type: string, format: date-time}
     Pool:
       type: object
       required: [name, disabled]
@@ -928,6 +1024,7 @@ components:
               stream_key_sha256: {type: string}
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}
     RenditionCounts:
       type: array
       description: Playlist entries by outcome, lowest rendition first.

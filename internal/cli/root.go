@@ -28,6 +28,7 @@ func NewRootCommand() *cobra.Command {
 		newChannelCommand(),
 		newPoolCommand(),
 		newTokenCommand(),
+		newSigningKeyCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newBenchCommand(),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
+	"github.com/pocket-arena/sparecast/internal/delivery/origin"
 	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
@@ -51,7 +52,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}
 	mux := newMux()
 	s.registerPublicRoutes(mux)
-	return mux
+	return origin.ExtractToken(mux)
 }
 
 // workerRouter makes the requests of its routes wait for a core.
@@ -118,7 +119,7 @@ func (s *server) newViewerHandler() http.Handler {
 			viewers.ServeHTTP(w, r)
 		}
 	})
-	return mux
+	return origin.ExtractToken(mux)
 }
 
 func isPlaintextFromNetwork(r *http.Request) bool {

@@ -38,17 +38,36 @@ func reserveAddress(t *testing.T) string {
 	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
 }
 
-// startEdgeProcess runs several worker processes with nginx's default of "sendfile off".
+const shippedEdgePath = "../../deploy/nginx/sparecast.conf"
+
+// startEdgeProcess runs the shipped file before origins whose channels are all public.
+func startEdgeProcess(t *testing.T, mediaHandlers ...http.HandlerFunc) string {
+	var originHandlers []http.HandlerFunc
+	for _, handleMedia := range mediaHandlers {
+		originHandlers = append(originHandlers, func(w http.ResponseWriter, r *http.Request) {
+			if !strings.HasSuffix(r.URL.Path, "/cache-scope") {
+				handleMedia(w, r)
+				return
+			}
+			w.Header().Set("Sparecast-Cache-Scope", "public")
+			w.Header().Set("Cache-Control", "max-age=1")
+			w.WriteHeader(http.StatusNoContent)
+		})
+	}
+	return startNginx(t, shippedEdgePath, t.TempDir(), originHandlers...)
+}
+
+// startNginx runs several worker processes with nginx's default of "sendfile off".
 // The three origins take their handlers from the list in turn.
-func startEdgeProcess(t *testing.T, originHandlers ...http.HandlerFunc) string {
-	program, directory, address := testenv.RequireProgram(t, "nginx"), t.TempDir(), reserveAddress(t)
+func startNginx(t *testing.T, sitePath, directory string, originHandlers ...http.HandlerFunc) string {
+	program, address := testenv.RequireProgram(t, "nginx"), reserveAddress(t)
 	var origins [3]string
 	for index := range origins {
 		origin := httptest.NewServer(originHandlers[index%len(originHandlers)])
 		t.Cleanup(origin.Close)
 		origins[index] = origin.Listener.Addr().String()
 	}
-	site, err := os.ReadFile("../../deploy/nginx/sparecast.conf")
+	site, err := os.ReadFile(sitePath)
 	require.NoError(t, err)
 	account, err := user.Current()
 	require.NoError(t, err)

@@ -22,6 +22,8 @@ type Backup struct {
 	Channels  []ChannelSettings `json:"channels"`
 	Pools     []Pool            `json:"pools"`
 	Tokens    []*token          `json:"tokens"`
+	// The remaining fields need format version 4.
+	SigningKeys []SigningKey `json:"signing_keys,omitempty"`
 }
 
 // ConflictPolicy decides about a channel or pool that exists with other settings than in the backup.
@@ -55,7 +57,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
 		backup := Backup{
 			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
-			Pools: r.GetPools(), Tokens: r.mirror.listTokens(),
+			Pools: r.GetPools(), Tokens: r.mirror.listTokens(), SigningKeys: r.mirror.listSigningKeys(),
 		}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
@@ -119,7 +121,10 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
-	var steps []func(*restoration)
+	steps, err := r.planKeyRestore(backup.SigningKeys)
+	if err != nil {
+		return RestoreResult{}, err
+	}
 	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {

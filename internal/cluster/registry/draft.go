@@ -12,6 +12,7 @@ type draft struct {
 	*mirror
 	readRevisions map[string]int64 // By metadata key; 0 for an absent key.
 	records       map[string]any   // By metadata key; nil deletes the key.
+	lastKeyStamp  versionStamp     // Of the last signing key in records.
 }
 
 func newDraft(m *mirror) *draft {

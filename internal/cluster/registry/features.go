@@ -56,8 +56,5 @@ func (r *Registry) checkFeatures(features channel.Features) error {
 	if features.Record && !r.options.HasArchive {
 		return fmt.Errorf("%w: record needs an archive; set archive.url on every server", ErrConflict)
 	}
-	if features.IsSigned() {
-		return fmt.Errorf("%w: playback_policy signed is not available", ErrConflict)
-	}
 	return nil
 }

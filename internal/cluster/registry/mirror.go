@@ -93,6 +93,7 @@ type mirror struct {
 	staleTokens  table[struct{}]   // By hash; see SeedTrust.
 	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
 	seeding      table[seedState]  // Only operatorSeedName.
+	signingKeys  table[signingKeyRecord]
 	pools        table[poolRecord]
 	drains       table[Drains]
 	logger       *slog.Logger
@@ -110,6 +111,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
+	m.signingKeys.prefix, m.signingKeys.complete = settingsPrefix+"signing-keys/", decodeSigningKey
 	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
 	m.revocations.prefix, m.revocations.onChange = settingsPrefix+"revocations/", func(_, _ *Revocation) { broadcastSignal(&m.accessChanged) }
 	m.seeding.prefix, m.viewerPages.prefix = settingsPrefix+"seeding/", settingsPrefix+"viewers/"
@@ -140,6 +142,7 @@ func (m *mirror) apply(change kv.Change) {
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
+	m.signingKeys.apply(change, m.logger)
 	m.staleTokens.apply(change, m.logger)
 	m.revocations.apply(change, m.logger)
 	m.seeding.apply(change, m.logger)

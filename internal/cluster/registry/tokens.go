@@ -45,10 +45,17 @@ func (t Token) IsValid() bool {
 
 func (t *token) isValidFor(role string) bool { return t != nil && t.Role == role && t.IsValid() }
 
+func validateDescription(text string) error {
+	if len(text) > maxDescriptionLength {
+		return fmt.Errorf("%w: description has %d bytes, expected at most %d", ErrInvalidArgument, len(text), maxDescriptionLength)
+	}
+	return nil
+}
+
 func (t Token) validate() error {
-	switch {
-	case len(t.Description) > maxDescriptionLength:
-		return fmt.Errorf("%w: description has %d bytes, expected at most %d", ErrInvalidArgument, len(t.Description), maxDescriptionLength)
+	switch err := validateDescription(t.Description); {
+	case err != nil:
+		return err
 	case t.Role == RoleJoin:
 		return validateName("pool", t.Pool)
 	case t.Role != RoleAdmin:

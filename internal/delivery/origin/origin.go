@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+	"github.com/pocket-arena/sparecast/internal/delivery/playbacktoken"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
@@ -32,6 +33,7 @@ var (
 
 // Registry finds channels by name.
 type Registry interface {
+	playbacktoken.Keys
 	FindChannel(ctx context.Context, name string) (channel.Channel, error)
 	// IsLive becomes true some seconds after a broadcast's first playlist is available.
 	IsLive(id channel.ID) bool
@@ -82,12 +84,13 @@ type Origin struct {
 	connections  socket.Quota
 	requestCount atomic.Int64
 	offline      offlineChannels
+	tokens       *playbacktoken.Verifier
 	// Responses that are joined with a preroll share no memory, and have a limit of their own.
 	transfers, joinedTransfers transferSet
 	joins                      chan struct{} // Semaphore.
 
-	playlistCount, segmentCount, partCount, segmentBytes prometheus.Counter
-	errorCounts                                          *prometheus.CounterVec
+	playlistCount, segmentCount, partCount, scopeCount, segmentBytes prometheus.Counter
+	errorCounts                                                      *prometheus.CounterVec
 }
 
 // New returns an origin.
@@ -99,7 +102,7 @@ func New(options Options) (*Origin, error) {
 		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
 	}
 	factory := promauto.With(options.Registerer)
-	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists, segments and parts served."}, []string{"kind"})
+	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists, segments and parts served, and edges' checks answered."}, []string{"kind"})
 	return &Origin{
 		options:         options,
 		connections:     socket.Quota{Limit: int64(options.MaxConnections)},
@@ -109,17 +112,20 @@ func New(options Options) (*Origin, error) {
 		playlistCount:   responses.WithLabelValues("playlist"),
 		segmentCount:    responses.WithLabelValues("segment"),
 		partCount:       responses.WithLabelValues("part"),
+		scopeCount:      responses.WithLabelValues("cache_scope"),
+		tokens:          playbacktoken.NewVerifier(options.Registry),
 		segmentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments and parts served."}),
 		errorCounts:     factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
 	}, nil
 }
 
-// RegisterRoutes adds the viewers' routes.
+// RegisterRoutes adds the viewers' routes. ExtractToken must precede router.
 func (o *Origin) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET /hls/{channel}/master.m3u8", o.forChannel(o.serveMultivariant(o.options.MasterListsGaps)))
 	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(true)))
 	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
 	router.HandleFunc("GET /hls/{channel}/"+hls.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
+	router.HandleFunc("GET /hls/{channel}/cache-scope", o.serveCacheScope)
 	o.LimitRoutes(router).HandleFunc("OPTIONS /hls/", servePreflight)
 }
 
@@ -179,7 +185,8 @@ func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, serve
 	}
 }
 
-func (o *Origin) findChannel(r *http.Request) (channel.Channel, error) {
+// lookUpChannel checks no token.
+func (o *Origin) lookUpChannel(r *http.Request) (channel.Channel, error) {
 	// Without a quorum the registry's mirror may have missed a ban.
 	view, _ := o.options.Membership.GetView()
 	if err := view.CheckViewerAccess(); err != nil {
@@ -210,6 +217,8 @@ func (o *Origin) writeError(w http.ResponseWriter, err error) {
 		status = http.StatusNotFound
 	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, shard.ErrWindowExpired), errors.Is(err, timeline.ErrPartNotFound):
 		status = http.StatusNotFound
+	case errors.Is(err, playbacktoken.ErrRefused):
+		status = http.StatusForbidden
 	case errors.Is(err, channel.ErrGone):
 		status = http.StatusGone
 	case errors.Is(err, errInvalidRequest), errors.Is(err, shard.ErrSequenceTooLarge):

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -42,6 +43,8 @@ func (b *backend) FindChannel(_ context.Context, name string) (channel.Channel, 
 	}
 	return channel.Channel{ID: id, Name: name, BanEndRevision: b.banEndRevision}, nil
 }
+
+func (b *backend) FindSigningKey(context.Context, string) (*ecdsa.PublicKey, error) { return nil, nil }
 
 func (b *backend) IsLive(id channel.ID) bool { return id != 2 }
 

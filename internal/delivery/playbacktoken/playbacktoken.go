@@ -1,0 +1,127 @@
+// Package playbacktoken signs and verifies the JWTs that admit a viewer to a signed channel (journal/private-playback.md).
+package playbacktoken
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+// PathPrefix starts the path element that holds a token. The element follows the channel's name.
+const PathPrefix = "t~"
+
+// maxTokenLength bounds the verifier's memory, and leaves room in a proxy's limit for URLs.
+const maxTokenLength = 1024
+
+// ErrRefused is wrapped by the error for a token that does not admit its holder. Any other error is retryable.
+var ErrRefused = errors.New("playback token refused")
+
+type claims struct {
+	jwt.RegisteredClaims
+	// ChannelID, if set, excludes a later channel of the same name.
+	ChannelID string `json:"channel_id,omitempty"`
+}
+
+// Sign returns a token for target.
+func Sign(keyID string, key *ecdsa.PrivateKey, target channel.Channel, expiry time.Time) (string, error) {
+	token := jwt.NewWithClaims(jwt.SigningMethodES256, claims{jwt.RegisteredClaims{Subject: target.Name, ExpiresAt: jwt.NewNumericDate(expiry)}, target.ID.String()})
+	token.Header["kid"] = keyID
+	return token.SignedString(key)
+}
+
+// Keys finds the keys that verify tokens.
+type Keys interface {
+	// FindSigningKey returns nil for a key that is unknown or revoked. An ID never names two keys.
+	FindSigningKey(ctx context.Context, id string) (*ecdsa.PublicKey, error)
+}
+
+// signedToken is a token whose signature is correct.
+type signedToken struct {
+	text, keyID string
+	claims      claims
+}
+
+// Verifier is safe for concurrent use.
+type Verifier struct {
+	keys      Keys
+	parser    *jwt.Parser
+	validator *jwt.Validator
+	// cache is direct-mapped. A signature costs more than the rest of a request, and a viewer repeats its token.
+	cache [1 << 16]atomic.Pointer[signedToken]
+	seed  maphash.Seed
+}
+
+// NewVerifier returns a verifier for tokens that keys have signed.
+func NewVerifier(keys Keys) *Verifier {
+	return &Verifier{
+		keys: keys, seed: maphash.MakeSeed(), validator: jwt.NewValidator(jwt.WithExpirationRequired()),
+		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation()),
+	}
+}
+
+// Verify returns the expiry of a token that admits its holder to target now.
+func (v *Verifier) Verify(ctx context.Context, text string, target channel.Channel) (expiry time.Time, _ error) {
+	token, err := v.checkSignature(ctx, text)
+	if err != nil {
+		return expiry, err
+	}
+	if err := v.validator.Validate(token.claims); err != nil {
+		return expiry, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	switch id := token.claims.ChannelID; {
+	case token.claims.Subject != target.Name:
+		return expiry, fmt.Errorf("%w: claim sub is %.80q, expected %q", ErrRefused, token.claims.Subject, target.Name)
+	case id != "" && id != target.ID.String():
+		return expiry, fmt.Errorf("%w: claim channel_id is %.32q, which is not the ID of channel %q", ErrRefused, id, target.Name)
+	}
+	return token.claims.ExpiresAt.Time, nil
+}
+
+// checkSignature also requires that the key is still valid.
+func (v *Verifier) checkSignature(ctx context.Context, text string) (*signedToken, error) {
+	if text == "" {
+		return nil, fmt.Errorf("%w: the channel is signed, and the URL has no %sTOKEN/ after its name", ErrRefused, PathPrefix)
+	} else if len(text) > maxTokenLength {
+		return nil, fmt.Errorf("%w: token has %d bytes, expected at most %d", ErrRefused, len(text), maxTokenLength)
+	}
+	slot := v.getSlot(text)
+	if cached := slot.Load(); cached != nil && cached.text == text {
+		_, err := v.findKey(ctx, cached.keyID)
+		return cached, err
+	}
+	token := &signedToken{text: strings.Clone(text)} // A copy does not retain the request.
+	var lookupErr error
+	_, err := v.parser.ParseWithClaims(text, &token.claims, func(parsed *jwt.Token) (key any, _ error) {
+		token.keyID, _ = parsed.Header["kid"].(string)
+		key, lookupErr = v.findKey(ctx, token.keyID)
+		return key, lookupErr
+	})
+	if lookupErr != nil {
+		return nil, lookupErr
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %.200s", ErrRefused, err.Error())
+	}
+	slot.Store(token)
+	return token, nil
+}
+
+func (v *Verifier) getSlot(text string) *atomic.Pointer[signedToken] {
+	return &v.cache[maphash.String(v.seed, text)%uint64(len(v.cache))]
+}
+
+func (v *Verifier) findKey(ctx context.Context, id string) (*ecdsa.PublicKey, error) {
+	key, err := v.keys.FindSigningKey(ctx, id)
+	if err == nil && key == nil {
+		err = fmt.Errorf("%w: header kid is %.32q, which is no valid signing key", ErrRefused, id)
+	}
+	return key, err
+}

@@ -1,0 +1,116 @@
+package playbacktoken
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"maps"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+var finals = channel.Channel{ID: 7, Name: "finals"}
+
+type keySet struct {
+	keys map[string]*ecdsa.PublicKey
+	err  error
+}
+
+func (k *keySet) FindSigningKey(_ context.Context, id string) (*ecdsa.PublicKey, error) {
+	return k.keys[id], k.err
+}
+
+func generateKey(t testing.TB) (*ecdsa.PrivateKey, *keySet) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	return key, &keySet{keys: map[string]*ecdsa.PublicKey{"key": &key.PublicKey}}
+}
+
+func TestTokensOfASite(t *testing.T) {
+	key, keys := generateKey(t)
+	otherKey, _ := generateKey(t)
+	verifier := NewVerifier(keys)
+	signToken := func(method jwt.SigningMethod, keyID string, key any, changes jwt.MapClaims) string {
+		claims := jwt.MapClaims{"sub": "finals", "exp": time.Now().Add(time.Hour).Unix(), "viewer": "any other claim"}
+		maps.Copy(claims, changes)
+		maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
+		token := jwt.NewWithClaims(method, claims)
+		token.Header["kid"] = keyID
+		text, err := token.SignedString(key)
+		require.NoError(t, err)
+		return text
+	}
+	signClaims := func(changes jwt.MapClaims) string { return signToken(jwt.SigningMethodES256, "key", key, changes) }
+	_, err := verifier.Verify(t.Context(), signClaims(nil), finals)
+	require.NoError(t, err)
+	for expectedError, token := range map[string]string{
+		"has no t~TOKEN/":       "",
+		"malformed":             "a.b.c",
+		"expected at most 1024": strings.Repeat("a", 1025),
+		"exp claim is required": signClaims(jwt.MapClaims{"exp": nil}),
+		"expired":               signClaims(jwt.MapClaims{"exp": 1}),
+		"not valid yet":         signClaims(jwt.MapClaims{"nbf": time.Now().Add(time.Hour).Unix()}),
+		`sub is ""`:             signClaims(jwt.MapClaims{"sub": nil}),
+		`sub is "Finals"`:       signClaims(jwt.MapClaims{"sub": "Finals"}),
+		"claim channel_id":      signClaims(jwt.MapClaims{"channel_id": channel.ID(8).String()}),
+		`kid is "other"`:        signToken(jwt.SigningMethodES256, "other", key, nil),
+		"verification error":    signToken(jwt.SigningMethodES256, "key", otherKey, nil),
+		"HS256 is invalid":      signToken(jwt.SigningMethodHS256, "key", []byte("key"), nil),
+		"none is invalid":       signToken(jwt.SigningMethodNone, "key", jwt.UnsafeAllowNoneSignatureType, nil),
+	} {
+		for range 2 { // The second call may use the cache.
+			_, err := verifier.Verify(t.Context(), token, finals)
+			require.ErrorIs(t, err, ErrRefused)
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
+}
+
+func TestCachedTokenEndsWithItsKeyAndAtItsExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, keys := generateKey(t)
+		verifier := NewVerifier(keys)
+		token, err := Sign("key", key, finals, time.Now().Add(time.Minute))
+		require.NoError(t, err)
+		verifyToken := func() error {
+			_, err := verifier.Verify(t.Context(), token, finals)
+			return err
+		}
+		time.Sleep(time.Minute - time.Millisecond)
+		require.NoError(t, verifyToken())
+		keys.err = context.DeadlineExceeded
+		require.Equal(t, keys.err, verifyToken(), "a failed lookup is no refusal")
+		keys.err, keys.keys["key"] = nil, nil
+		require.ErrorIs(t, verifyToken(), ErrRefused)
+		keys.keys["key"] = &key.PublicKey
+		time.Sleep(time.Millisecond)
+		require.ErrorContains(t, verifyToken(), "expired")
+	})
+}
+
+func BenchmarkVerify(b *testing.B) {
+	key, keys := generateKey(b)
+	verifier := NewVerifier(keys)
+	token, err := Sign("key", key, finals, time.Now().Add(time.Hour))
+	require.NoError(b, err)
+	for name, prepare := range map[string]func(){"repeated": func() {}, "new": func() {
+		verifier.getSlot(token).Store(nil)
+	}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				prepare()
+				if _, err := verifier.Verify(b.Context(), token, finals); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
