@@ -25,6 +25,8 @@ import (
 const (
 	cpuTimePerSegment  = 5 * time.Millisecond
 	cpuTimePerMegabyte = 3 * time.Millisecond
+	// cpuTimeOfParts is what low latency adds to a segment: eight times the requests, writes and commits for the same bytes.
+	cpuTimeOfParts = 20 * time.Millisecond
 	// tlsFactor is what TLS multiplies the time per megabyte by. A source of 3 MB then costs 2.1
 	// times as much as without TLS, about as measured in docs/performance.md.
 	tlsFactor      = 2.7
@@ -76,9 +78,12 @@ func (s *server) buildAdmission() (err error) {
 	}
 	s.admission, err = admission.NewController(admission.Options{
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
-		EstimateUsage: func(segmentSize int) admission.Usage {
-			size, period := float64(segmentSize), media.TargetDuration.Seconds()
+		EstimateUsage: func(live admission.LiveChannel) admission.Usage {
+			size, period := float64(live.SegmentSize), media.TargetDuration.Seconds()
 			cpuSeconds := estimateCPUSeconds(size, s.config.TLS.IsEnabled())
+			if live.HasLowLatency {
+				cpuSeconds += cpuTimeOfParts.Seconds()
+			}
 			return s.computeUsage(cpuSeconds/period, heapPerChannel, writeAmplification*size/period)
 		},
 	})

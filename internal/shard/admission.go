@@ -46,7 +46,7 @@ func (m *Manager) ListLiveChannels() (channels []admission.LiveChannel) {
 func (s *shard) appendLiveChannels(channels []admission.LiveChannel) []admission.LiveChannel {
 	for id, state := range s.channels {
 		if state.log.IsLive() {
-			channels = append(channels, admission.LiveChannel{ID: id, SegmentSize: state.log.GetSegmentSize()})
+			channels = append(channels, admission.LiveChannel{ID: id, SegmentSize: state.log.GetSegmentSize(), HasLowLatency: state.log.HasLowLatency()})
 		}
 	}
 	return channels

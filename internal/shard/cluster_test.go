@@ -88,7 +88,7 @@ func (c *testCluster) startServer(index int) {
 	})
 	require.NoError(c.t, err)
 	server.admission, err = admission.NewController(admission.Options{
-		MaxChannels: 10_000, MaxUtilization: 0.8, EstimateUsage: func(int) admission.Usage { return admission.Usage{admission.CPU: testChannelShare} },
+		MaxChannels: 10_000, MaxUtilization: 0.8, EstimateUsage: func(admission.LiveChannel) admission.Usage { return admission.Usage{admission.CPU: testChannelShare} },
 	})
 	require.NoError(c.t, err)
 	options := Options{

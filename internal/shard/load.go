@@ -18,11 +18,13 @@ const (
 	loadPrefix = "v1/shards/load/"
 	// channelLoad is the load of a live channel without its bytes: the number of source bytes that cost as much
 	// CPU time as the requests and commits of one segment.
-	channelLoad             = 600_000
+	channelLoad = 600_000
+	// partsLoad is what low latency adds to that.
+	partsLoad               = 4 * channelLoad
 	loadPublicationInterval = 2 * timing.Failure
 )
 
-// loadRecord holds a shard's load: for each live channel, channelLoad plus the bytes of a source segment.
+// loadRecord holds a shard's load: for each live channel, channelLoad, any partsLoad and the bytes of a source segment.
 type loadRecord struct{ load int64 }
 
 func (r *loadRecord) CodeFields(c *wire.Codec) { wire.Int(c, &r.load) }
@@ -86,6 +88,9 @@ func (s *shard) measureLoad() (load int64, channelCount int) {
 	channels := s.appendLiveChannels(nil)
 	for _, live := range channels {
 		load += channelLoad + int64(live.SegmentSize)
+		if live.HasLowLatency {
+			load += partsLoad
+		}
 	}
 	return load, len(channels)
 }

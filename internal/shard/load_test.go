@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 )
 
@@ -50,5 +51,16 @@ func TestOnlyTheControllerReadsEveryHead(t *testing.T) {
 			view, _ := server.GetView()
 			require.Equal(t, view.Self == controller.ID, listCounts[index].Load() > 0)
 		}
+	})
+}
+
+func TestLowLatencyAddsToTheLoadOfAShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		source := c.newSource(1, 0)
+		source.LatencyMode = channel.LatencyLow
+		c.save(source)
+		time.Sleep(2 * loadPublicationInterval)
+		require.Equal(t, channelLoad+partsLoad+int64(source.Object.Size), c.servers[0].listLoads()[1])
 	})
 }

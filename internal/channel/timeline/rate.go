@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -60,3 +61,6 @@ func (c *Channel) GetSegmentSize() int {
 	}
 	return int(float64(size) * media.TargetDuration.Seconds() / max(duration, media.TargetDuration).Seconds())
 }
+
+// HasLowLatency reports whether the newest broadcast may have parts.
+func (c *Channel) HasLowLatency() bool { return c.sessions.incumbent.LatencyMode == channel.LatencyLow }

@@ -29,23 +29,25 @@ type Options struct {
 	// MaxUtilization is the share of each resource that may be in use after the loss of one server or zone.
 	// 0 leaves only MaxChannels.
 	MaxUtilization float64
-	// EstimateUsage returns what one channel with source segments of this size is expected to use.
-	EstimateUsage func(segmentSize int) Usage
+	// EstimateUsage returns what one channel is expected to use.
+	EstimateUsage func(LiveChannel) Usage
 }
 
 // Request asks for the admission of a channel that is not live.
 type Request struct {
-	Channel     channel.ID
-	Priority    int
-	SegmentSize int // Bytes of a source segment.
+	Channel       channel.ID
+	Priority      int
+	SegmentSize   int  // Bytes of a source segment.
+	HasLowLatency bool `json:",omitempty"`
 	// IngestRefusal, if set, is why the receiving server has no room.
 	IngestRefusal string `json:",omitempty"`
 }
 
 // LiveChannel is a live channel of the owned shards.
 type LiveChannel struct {
-	ID          channel.ID
-	SegmentSize int // Bytes of source per media.TargetDuration.
+	ID            channel.ID
+	SegmentSize   int // Bytes of source per media.TargetDuration.
+	HasLowLatency bool
 }
 
 // Sample is the state of this server during the last SampleInterval.
@@ -96,7 +98,7 @@ func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	c.liveEstimate, c.liveCount, c.layout = Usage{}, len(sample.Channels), sample.Layout
 	for _, live := range sample.Channels {
 		delete(c.reservations, live.ID)
-		c.liveEstimate.add(c.options.EstimateUsage(live.SegmentSize), 1)
+		c.liveEstimate.add(c.options.EstimateUsage(live), 1)
 	}
 	maps.DeleteFunc(c.reservations, func(_ channel.ID, r reservation) bool { return now > r.expiresAt })
 	c.totalEstimate = c.liveEstimate
@@ -119,12 +121,12 @@ func (c *Controller) Admit(now time.Duration, request Request) error {
 	if c.liveCount+len(c.reservations) >= c.options.MaxChannels {
 		return fmt.Errorf("%w: the channel's server has reached limits.channels, %d", channel.ErrOverloaded, c.options.MaxChannels)
 	}
-	total := c.totalEstimate
-	total.add(c.options.EstimateUsage(request.SegmentSize), 1)
+	total, target := c.totalEstimate, LiveChannel{request.Channel, request.SegmentSize, request.HasLowLatency}
+	total.add(c.options.EstimateUsage(target), 1)
 	if excess := c.describeExcess(c.model.predictUsage(total), request.Priority); excess != "" {
 		return fmt.Errorf("%w: the channel's server would use %s", channel.ErrOverloaded, excess)
 	}
-	c.addReservation(now, LiveChannel{request.Channel, request.SegmentSize})
+	c.addReservation(now, target)
 	return nil
 }
 
@@ -139,7 +141,7 @@ func (c *Controller) AddLiveChannels(now time.Duration, channels []LiveChannel) 
 }
 
 func (c *Controller) addReservation(now time.Duration, target LiveChannel) {
-	estimate := c.options.EstimateUsage(target.SegmentSize)
+	estimate := c.options.EstimateUsage(target)
 	c.totalEstimate.add(c.reservations[target.ID].estimate, -1)
 	c.totalEstimate.add(estimate, 1)
 	c.reservations[target.ID] = reservation{estimate, now + reservationTimeout}

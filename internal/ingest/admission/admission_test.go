@@ -22,8 +22,8 @@ type model struct {
 }
 
 func newModel(t *testing.T, maxChannels int, maxUtilization float64) *model {
-	c, err := NewController(Options{MaxChannels: maxChannels, MaxUtilization: maxUtilization, EstimateUsage: func(size int) Usage {
-		return Usage{CPU: 0.001, DiskSpace: float64(size) / 1e9}
+	c, err := NewController(Options{MaxChannels: maxChannels, MaxUtilization: maxUtilization, EstimateUsage: func(live LiveChannel) Usage {
+		return Usage{CPU: 0.001, DiskSpace: float64(live.SegmentSize) / 1e9}
 	}})
 	require.NoError(t, err)
 	m := &model{Controller: c}
@@ -47,7 +47,7 @@ func (m *model) admitUntilRefused(request Request, becomeLive bool) (int, error)
 			return count, err
 		}
 		if becomeLive {
-			m.live = append(m.live, LiveChannel{m.lastID, request.SegmentSize})
+			m.live = append(m.live, LiveChannel{m.lastID, request.SegmentSize, request.HasLowLatency})
 		}
 	}
 }
@@ -270,4 +270,18 @@ func TestViewersGetWhatTheLinkHasLeftAndAtLeastWhatACacheNeeds(t *testing.T) {
 		serveViewers(2 * demand)
 		require.False(t, p.IsActive())
 	})
+}
+
+func TestLowLatencyCountsFromTheAdmissionOn(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.options.EstimateUsage = func(live LiveChannel) Usage {
+		if live.HasLowLatency {
+			return Usage{CPU: 0.005}
+		}
+		return Usage{CPU: 0.001}
+	}
+	count, _ := m.admitUntilRefused(Request{HasLowLatency: true}, true)
+	require.InDelta(t, 120, count, 1)
+	m.advance(SampleInterval, Usage{CPU: 0.6})
+	require.InDelta(t, 0.6, m.GetUsage()[CPU], 0.01)
 }
