@@ -18,7 +18,7 @@ type chunkStore struct {
 
 func (s *chunkStore) writeChunk(content []byte) (object.Ref, error) {
 	index := len(s.contents)
-	ref := object.Ref{Key: object.Key{Channel: 1, Revision: s.revisions[index], Nonce: uint64(index)}, Size: len(content), Checksum: object.ComputeChecksum(content)}
+	ref := object.Ref{Key: object.Key{Channel: 1, Revision: s.revisions[index], Nonce: uint64(index) << 32}, Size: len(content), Checksum: object.ComputeChecksum(content)}
 	s.contents[ref] = bytes.Clone(content)
 	return ref, nil
 }
