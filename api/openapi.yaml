@@ -357,6 +357,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/thumbnail.jpg:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getThumbnail
+      tags: [playback]
+      summary: Get a picture of the live broadcast
+      description: >-
+        It has the source's aspect ratio, at most 480x270 pixels (270x480 upright) and 64 KiB, and is replaced with each segment, so it is at most 10 s old.
+        While renditions are shed or no worker runs, the last one stays. A source that needs no rendition has none.
+      security: []
+      responses:
+        "200": {description: "Cacheable for 2 s, with an ETag.", content: {image/jpeg: {}}}
+        "404": {$ref: "#/components/responses/Error", description: "The channel is offline, or its first picture has not arrived. Cacheable for 1 s."}
+        "410": {$ref: "#/components/responses/Error", description: The channel is banned or deleted.}
+        default: {$ref: "#/components/responses/Error"}
   /hls/{channel}/{rendition}/{playlist}:
     parameters:
       - {$ref: "#/components/parameters/channel"}
@@ -782,6 +797,17 @@ paths:
         "410": {$ref: "#/components/responses/Error", description: All jobs of the bundle are closed.}
         "413": {$ref: "#/components/responses/Error", description: A result is far above its bitrate.}
         "422": {$ref: "#/components/responses/Error", description: A result is invalid.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/worker/thumbnail:
+    put:
+      operationId: putThumbnail
+      tags: [workers]
+      summary: Deliver the thumbnail that the server requested with a bundle
+      security: [{capability: []}]
+      requestBody: {required: true, content: {image/jpeg: {}}}
+      responses:
+        "200": {description: "The cluster has this picture, or that of a later segment."}
+        "422": {$ref: "#/components/responses/Error", description: "The body is no baseline JPEG image without metadata, has other dimensions than the source's thumbnail, or exceeds 64 KiB."}
         default: {$ref: "#/components/responses/Error"}
 
   /healthz:

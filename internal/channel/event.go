@@ -4,7 +4,7 @@ import "time"
 
 // Metadata key prefixes that a shard owner writes in the transaction that commits the change.
 const (
-	// LiveKeyPrefix + ID.String() exists from EventStarted until EventEnded. Its value is empty.
+	// LiveKeyPrefix + ID.String() exists from EventStarted until EventEnded. Its value is a LiveState.
 	LiveKeyPrefix = "v1/live/"
 	// EventKeyPrefix + Event.ID holds an Event as JSON until it has been delivered.
 	EventKeyPrefix = "v1/events/"

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/delivery/thumbnail"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
@@ -120,7 +121,12 @@ var resultFormats = map[string]encoder.Format{
 }
 
 func (s *server) buildScheduling() (err error) {
+	s.thumbnails = thumbnail.NewStore(thumbnail.Options{
+		Membership: s.membership, PeerClient: s.peerClient, Format: &s.format, GetLiveState: s.registry.GetLiveState,
+		MaxBytes: int(s.capacity.heapBytes / 8), Registerer: s.metrics,
+	})
 	s.dispatcher, err = dispatch.New(dispatch.Options{
+		Thumbnails: s.thumbnails,
 		PeerClient: s.peerClient,
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
@@ -190,7 +196,7 @@ func (s *server) buildHandlers() (err error) {
 		IsStored: func(ctx context.Context, ref object.Ref) bool {
 			return (s.pacer.IsActive() || s.steering.RefusesViewers()) && s.replica.IsStored(ctx, ref)
 		},
-		Registry: s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
+		Registry: s.registry, Playlists: s.router, Objects: s.replica, Thumbnails: s.thumbnails, Membership: s.membership, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
 	s.dispatcher.RegisterPeerRoutes(mux)
+	s.thumbnails.RegisterPeerRoutes(mux)
 	if s.webhooks != nil {
 		s.webhooks.RegisterPeerRoutes(mux)
 	}
@@ -70,8 +71,11 @@ func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWrite
 
 // classifyWorkerRequest does not verify the capability, which selects only a queue.
 func classifyWorkerRequest(r *http.Request) admission.Class {
-	if r.URL.Path == workerproto.SessionPath {
+	switch r.URL.Path {
+	case workerproto.SessionPath:
 		return admission.ClassWorker
+	case workerproto.ThumbnailPath:
+		return admission.ClassSheddable
 	}
 	if grant, err := workerproto.ParseCapability(httpapi.GetBearerToken(r)); err == nil && !grant.IsCheck() && grant.Bundle.Renditions.Contains(0) {
 		return admission.ClassWorker

@@ -22,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/delivery/thumbnail"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
@@ -65,6 +66,7 @@ type server struct {
 	pacer      *admission.Pacer
 	steering   *admission.Steering
 	origin     *origin.Origin
+	thumbnails *thumbnail.Store
 	ingest     *ingest.Service
 	admin      *admin.Handler
 	history    dashboard.History
@@ -201,6 +203,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.adjustWeight)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)
+	s.runTask(s.thumbnails.Run)
 	s.runTask(s.runQuarantineSaves)
 	s.runTask(s.shards.Run)
 	s.runTask(func(ctx context.Context) {

@@ -157,7 +157,8 @@ func (m *Manager) proposeEvents(p *proposal) {
 		switch {
 		case record.Kind == timeline.KindAnnounce:
 			event.Type = channel.EventStarted
-			p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: channel.LiveKeyPrefix + state.id.String()})
+			value, _ := json.Marshal(state.log.GetLiveState()) // Its time is within JSON's range of years.
+			p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: channel.LiveKeyPrefix + state.id.String(), Value: value})
 		case state.log.IsAnnounced() && (record.Kind == timeline.KindTimeout || record.Kind == timeline.KindClose || record.Kind == timeline.KindDelete):
 			event.Type, event.Broadcast = channel.EventEnded, state.log.GetAnnouncedBroadcast()
 			p.transaction.Deletes = append(p.transaction.Deletes, kv.Range{Start: channel.LiveKeyPrefix + state.id.String()})

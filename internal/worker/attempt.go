@@ -26,6 +26,9 @@ type attempt struct {
 	slotGranted chan struct{}
 	progress    atomic.Uint32 // 0 to workerproto.ProgressScale.
 
+	needsThumbnail bool
+	thumbnail      atomic.Pointer[[]byte] // From its encode until its upload.
+
 	// The worker's mutex guards these fields.
 	state       workerproto.State
 	hasInput    bool
@@ -34,7 +37,7 @@ type attempt struct {
 	isReported  bool // A heartbeat has carried the final state.
 }
 
-func (w *Worker) startAttempt(ctx context.Context, capability, server string) error {
+func (w *Worker) startAttempt(ctx context.Context, capability, server string, thumbnails []job.Bundle) error {
 	grant, err := workerproto.ParseCapability(capability)
 	if err != nil {
 		return err
@@ -52,7 +55,7 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 	} else if index >= 0 {
 		w.attempts = slices.Delete(w.attempts, index, index+1)
 	}
-	a := &attempt{capability: capability, grant: grant, slotGranted: make(chan struct{})}
+	a := &attempt{capability: capability, grant: grant, slotGranted: make(chan struct{}), needsThumbnail: slices.Contains(thumbnails, grant.Bundle)}
 	attemptCtx, cancel := context.WithCancel(ctx)
 	a.cancel = cancel
 	w.attempts = append(w.attempts, a)
@@ -68,6 +71,9 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 			holder, err = w.uploadResults(attemptCtx, a, results, false)
 		}
 		w.finishAttempt(attemptCtx, a, err)
+		if err == nil {
+			w.sendThumbnail(ctx, a)
+		}
 		w.guardSlices(ctx, a, results, holder)
 	})
 	return nil
@@ -123,6 +129,7 @@ func (w *Worker) encodeBundle(ctx context.Context, a *attempt, jobEncoder encode
 	}
 	request := a.grant.BuildRequest()
 	request.Preroll, request.Source = inputs[:len(inputs)-1], inputs[len(inputs)-1]
+	request.WriteThumbnail = a.getThumbnailWriter()
 	request.ReportProgress = func(fraction float64) {
 		a.progress.Store(min(uint32(max(fraction, 0)*workerproto.ProgressScale), workerproto.ProgressScale))
 	}

@@ -79,7 +79,7 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 			w.cancelAttempt(bundle)
 		}
 		for _, capability := range update.Assignments {
-			if err := w.startAttempt(ctx, capability, s.route.name); err != nil {
+			if err := w.startAttempt(ctx, capability, s.route.name, update.Thumbnails); err != nil {
 				return fmt.Errorf("assignment: %w", err)
 			}
 		}

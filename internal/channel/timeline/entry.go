@@ -97,7 +97,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 		if e := &s.entries[rendition]; e.state == open {
 			jobs = append(jobs, job.Job{
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},
-				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, Deadline: c.getDeadline(s),
+				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, IsBroadcastStart: s.Index < 2, Deadline: c.getDeadline(s),
 			})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"strings"
 	"time"
@@ -190,6 +191,13 @@ func (r *Registry) IsLive(id channel.ID) bool {
 	return found
 }
 
+// GetLiveState is IsLive with the start of the broadcast.
+func (r *Registry) GetLiveState(id channel.ID) (state channel.LiveState, isLive bool) {
+	value, isLive := r.liveIDs.Load(id.String())
+	state, _ = value.(channel.LiveState)
+	return state, isLive
+}
+
 func (r *Registry) applyLiveChange(change kv.Change) {
 	present := map[any]bool{}
 	for _, entry := range change.Entries {
@@ -197,7 +205,9 @@ func (r *Registry) applyLiveChange(change kv.Change) {
 		if present[id] = true; entry.Revision == 0 {
 			r.liveIDs.Delete(id)
 		} else {
-			r.liveIDs.Store(id, nil)
+			var state channel.LiveState
+			_ = json.Unmarshal(entry.Value, &state) // Release 0.3 wrote no value.
+			r.liveIDs.Store(id, state)
 		}
 	}
 	if change.IsSnapshot {

@@ -76,7 +76,7 @@ type Registry struct {
 	hasBarrier   chan struct{} // Holds one element while nextBarrier is set.
 	confirmed    atomic.Pointer[confirmation]
 
-	liveIDs sync.Map // channel.ID.String() of each live channel.
+	liveIDs sync.Map // The channel.LiveState of each live channel, by channel.ID.String().
 }
 
 // New returns a registry. Call Run to start it.

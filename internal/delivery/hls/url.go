@@ -23,6 +23,8 @@ const (
 	PrerollSeparator = "~"
 	// IDRPrefix asks the origin to start such a segment with an IDR picture, also if its keyframe is a recovery point.
 	IDRPrefix = "idr."
+	// ThumbnailFileName follows a channel's name.
+	ThumbnailFileName = "thumbnail.jpg"
 	// PartSuffix tells a part from a playlist.
 	PartSuffix = ".ts"
 

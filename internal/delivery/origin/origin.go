@@ -73,6 +73,7 @@ type Options struct {
 	Registry   Registry
 	Playlists  Playlists
 	Objects    Objects
+	Thumbnails Thumbnails
 	Pacer      Pacer
 	Membership cluster.Membership
 	Registerer prometheus.Registerer
@@ -89,8 +90,8 @@ type Origin struct {
 	transfers, joinedTransfers transferSet
 	joins                      chan struct{} // Semaphore.
 
-	playlistCount, segmentCount, partCount, scopeCount, segmentBytes prometheus.Counter
-	errorCounts                                                      *prometheus.CounterVec
+	playlistCount, segmentCount, partCount, thumbnailCount, scopeCount, segmentBytes prometheus.Counter
+	errorCounts                                                                      *prometheus.CounterVec
 }
 
 // New returns an origin.
@@ -102,7 +103,7 @@ func New(options Options) (*Origin, error) {
 		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
 	}
 	factory := promauto.With(options.Registerer)
-	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists, segments and parts served, and edges' checks answered."}, []string{"kind"})
+	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists, segments, parts and thumbnails served, and edges' checks answered."}, []string{"kind"})
 	return &Origin{
 		options:         options,
 		connections:     socket.Quota{Limit: int64(options.MaxConnections)},
@@ -111,6 +112,7 @@ func New(options Options) (*Origin, error) {
 		joins:           make(chan struct{}, maxConcurrentJoins),
 		playlistCount:   responses.WithLabelValues("playlist"),
 		segmentCount:    responses.WithLabelValues("segment"),
+		thumbnailCount:  responses.WithLabelValues("thumbnail"),
 		partCount:       responses.WithLabelValues("part"),
 		scopeCount:      responses.WithLabelValues("cache_scope"),
 		tokens:          playbacktoken.NewVerifier(options.Registry),
@@ -123,6 +125,7 @@ func New(options Options) (*Origin, error) {
 func (o *Origin) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET /hls/{channel}/master.m3u8", o.forChannel(o.serveMultivariant(o.options.MasterListsGaps)))
 	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(true)))
+	router.HandleFunc("GET /hls/{channel}/"+hls.ThumbnailFileName, o.forChannel(o.serveThumbnail))
 	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
 	router.HandleFunc("GET /hls/{channel}/"+hls.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
 	router.HandleFunc("GET /hls/{channel}/cache-scope", o.serveCacheScope)

@@ -70,6 +70,8 @@ type Request struct {
 	// ReportProgress receives the completed fraction, in [0, 1]. It is never nil, does not block
 	// and may be called from any goroutine.
 	ReportProgress func(fraction float64)
+	// WriteThumbnail is nil unless a thumbnail is requested.
+	WriteThumbnail ThumbnailWriter
 }
 
 // NewRequest returns a single-threaded request for one description. The caller adds the input bytes.

@@ -30,6 +30,8 @@ type StreamRequest struct {
 	// WriteFrame receives each output's frames in decode order as they are encoded, with the source's timestamps and
 	// without SEI, and may retain them. Calls are serialized, and must not block once ctx has ended. An error ends the encode.
 	WriteFrame func(outputIndex int, frame media.Sample) error
+	// WriteThumbnail is nil unless a thumbnail is requested.
+	WriteThumbnail ThumbnailWriter
 }
 
 // StreamEncoder encodes frames as they arrive. It is safe for concurrent use.

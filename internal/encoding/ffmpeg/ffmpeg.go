@@ -149,6 +149,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 		return videos, nil
 	}
 	transcoder := e.selectRunner()
+	writers = line.addThumbnail(writers, request.WriteThumbnail)
 	input := newProgressReader(line, transcoder.formatInput(line.input), request.ReportProgress)
 	lastCollector.reportProgress = input.recordOutput
 	_, err := e.runWithTimeout(ctx, transcoder, e.buildPipeline(line, plans, request.Threads), input, writers)

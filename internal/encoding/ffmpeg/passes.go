@@ -48,7 +48,7 @@ func (e *Encoder) fitBitrate(ctx context.Context, request encoder.Request, sourc
 			passes = append(passes, &repeated)
 		}
 	}
-	request.Outputs, request.ReportProgress = []media.Output{plan.Output}, func(float64) {}
+	request.Outputs, request.ReportProgress, request.WriteThumbnail = []media.Output{plan.Output}, func(float64) {}, nil
 	for ; len(passes) > 0 && getRateShare() > keptRateShare; passes = passes[1:] {
 		videos, err := passes[0].encodeVideos(ctx, request, source, frames)
 		if err != nil {

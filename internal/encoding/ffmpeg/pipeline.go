@@ -37,13 +37,16 @@ func (e *Encoder) buildPipeline(line *timeline, plans []outputPlan, threads int)
 	threads = min(max(threads, 1), e.options.Threads)
 	pipeline := resident.Pipeline{
 		DecoderOptions: slices.Concat(exactDecoderOptions, buildDecoderOptions(outputs, threads)),
-		Graph:          e.buildGraph(line.buildSelectionFilters(), line.format, outputs, line.frames.Start),
+		Graph:          e.buildGraph(line.buildSelectionFilters()+line.buildThumbnailFilters(len(plans)), line.format, outputs, line.frames.Start),
 	}
 	if line.showsAllFrames || e.showsAllFrames {
 		pipeline.DecoderOptions = append(pipeline.DecoderOptions, "-flags2", "+showall")
 	}
 	for index, plan := range plans {
 		pipeline.Outputs = append(pipeline.Outputs, e.buildOutput(plan, mpegts.MaxFrameCount, divideThreads(outputs, index, threads)))
+	}
+	if line.hasThumbnail {
+		pipeline.Outputs = append(pipeline.Outputs, thumbnailOutput)
 	}
 	return pipeline
 }

@@ -53,6 +53,9 @@ func (r programRunner) buildOutputArguments(index int, output resident.Output) [
 	if output.BitstreamFilter != "" {
 		arguments = append(arguments, "-bsf:v", output.BitstreamFilter)
 	}
+	if output.Codec == rawCodec { // OutputArguments are for the renditions' codec.
+		return append(arguments, output.Options...)
+	}
 	return slices.Concat(arguments, output.Options, r.options.OutputArguments)
 }
 

@@ -64,6 +64,7 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 		}
 		plans, writers = append(plans, plan), append(writers, func(frame media.Sample) error { return s.writeOutput(index, frame) })
 	}
+	writers = line.addThumbnail(writers, request.WriteThumbnail)
 	_, err = e.runWithTimeout(ctx, s.runner, e.buildPipeline(line, plans, request.Threads), s, writers)
 	return s.checkEnd(err)
 }

@@ -76,6 +76,7 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte
 	if err := e.computeWork(ctx, work, int64(max(request.Threads, 1)), request.ReportProgress); err != nil {
 		return nil, err
 	}
+	WriteThumbnail(request.WriteThumbnail, request.Info.Format, request.SourceChecksum)
 	return GenerateAll(request, 0), nil
 }
 

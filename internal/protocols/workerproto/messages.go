@@ -42,6 +42,8 @@ type Update struct {
 	MoveTo Server
 	// ForbidsHedges, from version 3 on, says that transfers are slow because all servers lack CPU time. It holds until the next Update.
 	ForbidsHedges bool
+	// Thumbnails, from version 4 on, are the bundles among Assignments whose encodes should also yield one; see ThumbnailPath.
+	Thumbnails []job.Bundle
 }
 
 // CodeFields implements wire.Message.
@@ -51,6 +53,9 @@ func (u *Update) CodeFields(c *wire.Codec) {
 	u.MoveTo.CodeFields(c)
 	if c.Version() >= 3 {
 		wire.Bool(c, &u.ForbidsHedges)
+	}
+	if c.Version() >= 4 {
+		wire.Slice(c, &u.Thumbnails, (*job.Bundle).CodeFields)
 	}
 }
 

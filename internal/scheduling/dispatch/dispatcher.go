@@ -110,6 +110,9 @@ func (d *Dispatcher) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET "+workerproto.SessionPath, d.serveSession)
 	router.HandleFunc("GET "+workerproto.InputPath+"{index}", d.serveInput)
 	router.HandleFunc("PUT "+workerproto.ResultPath, d.serveResults)
+	if d.options.Thumbnails != nil {
+		router.HandleFunc("PUT "+workerproto.ThumbnailPath, d.serveThumbnail)
+	}
 }
 
 // Run schedules until ctx is cancelled, and then ends all sessions.
@@ -201,6 +204,7 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 			rejected = append(rejected, action.Jobs[0].ID)
 		case s == nil:
 		case action.Kind == scheduler.ActionAssign:
+			d.requestThumbnail(s, action)
 			s.queueAssignment(action)
 		case action.Kind == scheduler.ActionCancel:
 			s.queueCancellation(action.Bundle)

@@ -12,6 +12,7 @@ type metrics struct {
 	acceptedResults prometheus.Counter
 	endedSessions   *prometheus.CounterVec
 	checks          *prometheus.CounterVec
+	thumbnails      *prometheus.CounterVec
 }
 
 func newMetrics(d *Dispatcher) *metrics {
@@ -25,6 +26,10 @@ func newMetrics(d *Dispatcher) *metrics {
 			Name: "sparecast_worker_sessions_ended_total",
 			Help: "Worker sessions by the reason for their end: disconnected, silent, moved, released, revoked or quarantined.",
 		}, []string{"reason"}),
+		thumbnails: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sparecast_thumbnails_total",
+			Help: "Thumbnails by outcome: accepted, shed, invalid, interrupted, refused or unavailable.",
+		}, []string{"outcome"}),
 		checks: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sparecast_picture_checks_total",
 			Help: "Published results that other workers compared with their source, by outcome: right, wrong, disputed or inconclusive.",

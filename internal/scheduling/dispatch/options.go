@@ -66,6 +66,8 @@ type Options struct {
 
 	// The remaining fields are optional.
 
+	// Thumbnails makes the dispatcher ask workers for those.
+	Thumbnails Thumbnails
 	// GetEfforts returns the efforts that channels may be switched to.
 	GetEfforts func() shedding.Efforts
 	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.

@@ -46,6 +46,7 @@ type outbox struct {
 	isDue         bool
 	cancellations []job.Bundle
 	grants        []workerproto.Grant
+	thumbnails    []job.Bundle
 	moveTo        workerproto.Server
 }
 
@@ -114,7 +115,7 @@ func (s *session) flushOutbox() {
 		if !next.isDue {
 			return
 		}
-		update := workerproto.Update{Cancellations: next.cancellations, MoveTo: next.moveTo, ForbidsHedges: s.forbidsHedges != nil && s.forbidsHedges()}
+		update := workerproto.Update{Cancellations: next.cancellations, Thumbnails: next.thumbnails, MoveTo: next.moveTo, ForbidsHedges: s.forbidsHedges != nil && s.forbidsHedges()}
 		for index := range next.grants {
 			update.Assignments = append(update.Assignments, s.signer.Sign(&next.grants[index]))
 		}

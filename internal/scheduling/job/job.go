@@ -42,6 +42,8 @@ type Job struct {
 	Output  media.Output
 	// IsProtected jobs yield only to jobs of the lowest rendition.
 	IsProtected bool
+	// IsBroadcastStart is set for a broadcast's first two segments.
+	IsBroadcastStart bool `json:",omitempty"`
 	// IsHandedOver is set if the shard's previous owner keeps its workers, and so schedules the job until its deadline.
 	IsHandedOver bool `json:",omitempty"`
 	// Deadline is the instant on the owner's monotonic clock by which the result must be stored and accepted.

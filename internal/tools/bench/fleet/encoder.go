@@ -49,6 +49,7 @@ func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][
 }
 
 func (e *timerEncoder) generateResults(request encoder.Request) [][]byte {
+	synthetic.WriteThumbnail(request.WriteThumbnail, request.Info.Format, request.SourceChecksum)
 	salt := uint64(e.worker.Index) + 1
 	results := synthetic.GenerateAll(request, salt)
 	if e.worker.Wrong.Contains(e.clock.Now()) {

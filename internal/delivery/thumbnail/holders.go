@@ -1,0 +1,147 @@
+package thumbnail
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const (
+	holderCount = 2
+
+	writePath      = "/peer/v1/thumbnails/write"
+	readPath       = "/peer/v1/thumbnails/read"
+	maxMessageSize = media.MaxThumbnailSize + 64
+	callTimeout    = timing.Failure
+)
+
+// findHolders ranks the eligible servers by rendezvous hashing, so a failure changes only one holder of a channel. The
+// second is in another zone than the first, if there is one.
+func findHolders(view *cluster.View, id channel.ID) []cluster.Server {
+	holders := make([]cluster.Server, 0, holderCount)
+	for range holderCount {
+		var best *cluster.Server
+		var bestScore uint64
+		for index := range view.Servers {
+			server := &view.Servers[index]
+			if !server.IsEligible() || len(holders) > 0 && server.ID == holders[0].ID {
+				continue
+			}
+			var random rand.PCG
+			random.Seed(uint64(id), uint64(server.ID))
+			score := random.Uint64() >> 1
+			if len(holders) > 0 && server.Zone != holders[0].Zone {
+				score |= 1 << 63
+			}
+			if score >= bestScore {
+				best, bestScore = server, score
+			}
+		}
+		if best != nil {
+			holders = append(holders, *best)
+		}
+	}
+	return holders
+}
+
+// holderSet identifies processes, since a restart empties a server's memory.
+type holderSet [holderCount]struct {
+	id            cluster.ServerID
+	startRevision int64
+}
+
+func identifyHolders(holders []cluster.Server) (set holderSet) {
+	for index, holder := range holders {
+		set[index].id, set[index].startRevision = holder.ID, holder.StartRevision
+	}
+	return set
+}
+
+// writeCopies returns the number of holders that have the picture or a newer one, and the errors of the others.
+func (s *Store) writeCopies(ctx context.Context, view *cluster.View, picture Picture) (copyCount int, err error) {
+	holders := findHolders(view, picture.Channel)
+	failures := make([]error, len(holders))
+	var calls sync.WaitGroup
+	for index, holder := range holders {
+		if holder.ID == view.Self {
+			failures[index] = s.putLocal(picture)
+		} else {
+			calls.Go(func() { _, failures[index] = s.callHolder(ctx, holder, writePath, picture) })
+		}
+	}
+	calls.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return len(holders) - len(failures), errors.Join(failures...)
+}
+
+type readReply struct {
+	Picture
+	isFresh bool // The holder has received it within refreshInterval.
+}
+
+func (r *readReply) CodeFields(c *wire.Codec) {
+	r.Picture.CodeFields(c)
+	wire.Bool(c, &r.isFresh)
+}
+
+// readNewest asks the holders, this server first, until one has a fresh picture. It also returns the error of one that has not answered.
+func (s *Store) readNewest(ctx context.Context, view *cluster.View, id channel.ID) (newest Picture, err error) {
+	reply := s.getLocal(id)
+	newest = reply.Picture
+	for _, holder := range findHolders(view, id) {
+		if reply.isFresh || holder.ID == view.Self {
+			continue
+		}
+		body, callErr := s.callHolder(ctx, holder, readPath, Picture{Channel: id})
+		if callErr == nil {
+			callErr = wire.Decode(body, wire.LatestVersion, &reply)
+		}
+		if callErr != nil {
+			err = callErr
+		} else if reply.isNewerThan(&newest) {
+			newest = reply.Picture
+		}
+	}
+	return newest, err
+}
+
+func (s *Store) callHolder(ctx context.Context, holder cluster.Server, path string, picture Picture) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return peer.Post(ctx, s.options.PeerClient, holder.PeerURL+path, wire.Append(nil, FormatVersion, &picture))
+}
+
+// RegisterPeerRoutes serves the calls of the other servers.
+func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
+	handle := func(path string, serve func(http.ResponseWriter, Picture) error) {
+		router.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+			var picture Picture
+			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageSize))
+			if err == nil {
+				err = wire.Decode(body, wire.LatestVersion, &picture)
+			}
+			if err != nil {
+				httpapi.WriteError(w, http.StatusBadRequest, err)
+			} else if err := serve(w, picture); err != nil {
+				httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+			}
+		})
+	}
+	handle(writePath, func(_ http.ResponseWriter, picture Picture) error { return s.putLocal(picture) })
+	handle(readPath, func(w http.ResponseWriter, query Picture) error {
+		_, _ = w.Write(wire.Append(nil, FormatVersion, new(s.getLocal(query.Channel)))) // The caller asks the other holder after a failure.
+		return nil
+	})
+}
