@@ -2,7 +2,7 @@
 
 PREFIX ?= /usr/local
 NFPM ?= bin/nfpm
-RELEASE := 0.3.1
+RELEASE := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/cli/version.go)
 # In a git checkout the commit's time and hash follow, so that a later package has a higher version.
 VERSION ?= $(RELEASE)$(if $(wildcard .git),$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=+git%cd.%h 2>/dev/null))
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -buildvcs=false

@@ -712,6 +712,28 @@ paths:
         "204": {description: The metadata store has a leader.}
         "409": {$ref: "#/components/responses/Error", description: "The members need no operator, or fewer than a majority are reachable."}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    get:
+      operationId: getSettings
+      tags: [cluster]
+      summary: Get the cluster-wide settings that can change without a restart
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putSettings
+      tags: [cluster]
+      summary: Override keys of the configuration on all servers
+      description: >-
+        An absent key keeps its value, and the value `default` restores that of the servers' configuration. A key may also be dotted, as `webhook.url`.
+        Servers apply a change at once. For `encoder.ffmpeg` and `encoder.synthetic`, workers reconnect, about 2% of them each second. 409 during an upgrade from 0.3.
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: createBackup
@@ -889,6 +911,10 @@ components:
       description: The pool.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+    Settings:
+      description: The values in effect on the answering server.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
     Playlist:
       description: The playlist, which may be cached for 1 s.
       content: {application/vnd.apple.mpegurl: {}}
@@ -1010,6 +1036,19 @@ components:
         revoked_at: {type: string, format: date-time}
         token: {type: string, description: The secret; only in the response that created it.}
         sha256: {type: string, description: The secret's hash; only in a backup.}
+    Settings:
+      type: object
+      description: The keys have the meaning and the ranges that `sparecast.yaml` gives them.
+      properties:
+        retention: {type: string, examples: [2m]}
+        reconnect_window: {type: string}
+        commit_interval: {type: string}
+        latency_mode: {type: string}
+        master_lists_gaps: {type: [boolean, string]}
+        allow_direct_playback: {type: [boolean, string]}
+        encoder: {type: object, description: All keys but `kind`.}
+        webhook: {type: object, description: "`url` needs `secrets.webhook_secret_file` on every server."}
+        overridden: {type: array, items: {type: string}, readOnly: true, description: The keys that this API has set.}
     SigningKey:
       type: object
       required: [id, public_key]
@@ -1051,6 +1090,7 @@ components:
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}
+        settings: {type: object, additionalProperties: {type: string}, description: The overrides by dotted key. They include any credential in `webhook.url`.}
     RenditionCounts:
       type: array
       description: Playlist entries by outcome, lowest rendition first.

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -197,5 +198,28 @@ func TestAddedHostExtendsTheAuthority(t *testing.T) {
 		require.NoError(t, err)
 		_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: roots})
 		require.NoError(t, err, name)
+	}
+}
+
+func TestInitPreparesTheEdge(t *testing.T) {
+	for override, expectsDirectPlayback := range map[string]bool{"retention=3m": true, "secrets.origin_secret_file=origin.secret": false} {
+		directory := filepath.Join(t.TempDir(), "cluster")
+		for _, arguments := range [][]string{
+			{"--encoder", "ffmpeg", "--server", "a=10.0.0.1", "--set", override}, {"--add", "--server", "b=127.0.0.1:9000"},
+		} {
+			command := NewRootCommand()
+			command.SetOut(io.Discard)
+			command.SetArgs(append([]string{"init", "--output-dir", directory}, arguments...))
+			require.NoError(t, command.Execute())
+		}
+		for name, expectedAddress := range map[string]string{"a": "0.0.0.0:8106", "b": "127.0.0.1:9006"} {
+			c, err := config.Load(filepath.Join(directory, name, "sparecast.yaml"), func(string) string { return "" }, nil)
+			require.NoError(t, err)
+			secrets, err := c.ReadSecrets()
+			require.NoError(t, err)
+			require.NotEmpty(t, secrets.OriginSecret)
+			require.Equal(t, expectedAddress, c.Listen.Viewer)
+			require.Equal(t, expectsDirectPlayback, c.AllowDirectPlayback)
+		}
 	}
 }

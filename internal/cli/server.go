@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,7 @@ func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run a server, or drain or remove one",
-		Long:  "Runs a server until SIGINT or SIGTERM, and then hands its shards and workers over to the others.\nSIGHUP reloads tls.public_certificate.",
+		Long:  "Runs a server until SIGINT or SIGTERM, and then hands its shards and workers over to the others.\nSIGHUP reloads the certificates, log.level and the keys that 'sparecast settings get' lists.",
 		Args:  cobra.NoArgs,
 	}
 	loadConfig := addConfigFlags(command)
@@ -29,9 +30,11 @@ func newServerCommand() *cobra.Command {
 		}
 		go wakeup.ScaleProcessors(command.Context())
 		go wakeup.LimitCollections(command.Context())
-		logger, flush := asynclog.Start(command.ErrOrStderr(), configuration.Log.NewLogger)
+		reloader := &server.Reloader{LoadConfig: loadConfig, LogLevel: new(slog.LevelVar)}
+		reloader.LogLevel.Set(configuration.Log.Level)
+		logger, flush := asynclog.Start(command.ErrOrStderr(), func(output io.Writer) *slog.Logger { return configuration.Log.NewLogger(output, reloader.LogLevel) })
 		defer flush()
-		return server.Run(command.Context(), configuration, logger)
+		return server.Run(command.Context(), configuration, reloader, logger)
 	}
 	command.AddCommand(
 		newDrainCommand(),

@@ -1,26 +1,39 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
 
+// release is also read by the Makefile.
+const release = "0.3.1"
+
 // version is set by the Makefile, to the same value as in the package.
 var version string
 
-// getVersion falls back to the module version, which the go command derives from the git tag and commit.
 func getVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, found := debug.ReadBuildInfo(); found {
-		return info.Main.Version
-	}
-	return "unknown"
+	info, _ := debug.ReadBuildInfo()
+	return cmp.Or(version, formatVersion(info))
 }
+
+// formatVersion appends what the go command has recorded about the commit, in the Makefile's notation. info may be nil.
+func formatVersion(info *debug.BuildInfo) string {
+	if info == nil {
+		return release
+	}
+	if commit := pseudoVersionPattern.FindStringSubmatch(info.Main.Version); commit != nil {
+		return release + "+git" + commit[1] + "." + commit[2]
+	}
+	return release
+}
+
+// pseudoVersionPattern matches the time and the hash in the module version of a commit without a tag.
+var pseudoVersionPattern = regexp.MustCompile(`(\d{14})-([0-9a-f]{8})[0-9a-f]{4}`)
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{

@@ -98,8 +98,8 @@ type Options struct {
 	WaitForCore func(isStart bool)
 	// DerivePassphrase, if set, returns the passphrase of a channel's encrypted SRT callers.
 	DerivePassphrase func(channel.Channel) string
-	// LatencyMode is that of the channels that set none.
-	LatencyMode channel.LatencyMode
+	// GetLatencyMode, if set, returns the mode of the channels that set none.
+	GetLatencyMode func() channel.LatencyMode
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.

@@ -27,7 +27,7 @@ type ownerRouter struct {
 
 func useOwner(t testing.TB) func(*ingest.Options) {
 	return func(options *ingest.Options) {
-		settings := &timeline.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute}
+		settings := &timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return time.Minute }}
 		options.Router = &ownerRouter{Router: options.Router, t: t, log: timeline.NewChannel(settings, 1)}
 	}
 }

@@ -32,7 +32,10 @@ type partSaver struct {
 }
 
 func (s *Service) getLatencyMode(target channel.Channel) channel.LatencyMode {
-	return cmp.Or(target.LatencyMode, s.options.LatencyMode, channel.LatencyStandard)
+	if target.LatencyMode == "" && s.options.GetLatencyMode != nil {
+		return s.options.GetLatencyMode()
+	}
+	return cmp.Or(target.LatencyMode, channel.LatencyStandard)
 }
 
 // offerPart never blocks: the queue of complete segments bounds the session's memory.

@@ -39,7 +39,7 @@ func (s *server) requireOriginCredential(next http.HandlerFunc) http.HandlerFunc
 	requireOperator := s.requireOperator(next)
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch token := httpapi.GetBearerToken(r); {
-		case s.acceptsOriginSecret(r.Header.Get(originSecretHeader)) || s.acceptsOriginSecret(token):
+		case s.getSettings().AllowDirectPlayback || s.acceptsOriginSecret(r.Header.Get(originSecretHeader)) || s.acceptsOriginSecret(token):
 			next(w, r)
 		case token != "":
 			requireOperator(w, r)

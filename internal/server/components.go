@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -54,6 +55,8 @@ func (s *server) loadCredentials() (err error) {
 	s.peerClient = s.credentials.NewCallClient()
 	s.metrics = prometheus.NewRegistry()
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.reloadCounts = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_reloads_total", Help: "Reloads on SIGHUP, by result."}, []string{"result"})
+	s.metrics.MustRegister(s.reloadCounts)
 	return nil
 }
 
@@ -88,7 +91,7 @@ func (s *server) buildMetadata() (err error) {
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
-		IsStoreFull: s.metadata.IsFull, Format: &s.format,
+		IsStoreFull: s.metadata.IsFull, ValidateSettings: s.validateSettings, Format: &s.format,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)
@@ -131,6 +134,7 @@ func (s *server) buildScheduling() (err error) {
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
+		GetEncoder: func() encoder.Settings { return s.getSettings().Encoder.GetSettings() },
 		GetEfforts: s.getEfforts, HasClusterStatus: func() bool { return s.controller.HasStatus() },
 		IsProtected: func(id channel.ID) bool {
 			settings, _ := s.registry.GetChannel(id)
@@ -164,9 +168,11 @@ func (s *server) getBottleneck() shedding.Bottleneck {
 
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
-		ShardCount: s.config.ShardCount, MinShardsPerServer: minShardsPerServer, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
+		ShardCount: s.config.ShardCount, MinShardsPerServer: minShardsPerServer, EmitsEvents: s.hasWebhook,
+		GetCommitInterval: func() time.Duration { return s.getSettings().CommitInterval },
 		Settings: timeline.Settings{
-			Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
+			Ladder: s.config.Ladder, GetReconnectWindow: func() time.Duration { return s.getSettings().ReconnectWindow },
+			ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
 		},
 		Store: s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
 		OnRecord: s.outcomes.AddRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
@@ -180,7 +186,7 @@ func (s *server) buildShards() (err error) {
 }
 
 func (s *server) getEfforts() shedding.Efforts {
-	settings, isFFmpeg := &s.config.Encoder, s.config.Encoder.Kind == encoder.KindFFmpeg
+	settings, isFFmpeg := &s.getSettings().Encoder, s.config.Encoder.Kind == encoder.KindFFmpeg
 	return shedding.Efforts{
 		HasEconomy: isFFmpeg && settings.Economy,
 		HasSlow:    isFFmpeg && settings.Slow && settings.FFmpeg.Preset == ffmpeg.DefaultPreset && s.format.GetVersion() >= 4,
@@ -189,7 +195,8 @@ func (s *server) getEfforts() shedding.Efforts {
 
 func (s *server) buildHandlers() (err error) {
 	s.origin, err = origin.New(origin.Options{
-		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: s.config.MasterListsGaps, Pacer: viewerPacer{s.pacer, s.steering},
+		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: func() bool { return s.getSettings().MasterListsGaps },
+		Pacer:          viewerPacer{s.pacer, s.steering},
 		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
 		MaxSegmentBytes: int(s.capacity.bufferBytes / 4),
 		// A read before the wait would escape the pacing. Without a wait, it saves a round trip.
@@ -201,14 +208,21 @@ func (s *server) buildHandlers() (err error) {
 	if err != nil {
 		return err
 	}
-	s.admin, err = admin.NewHandler(admin.Options{DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder, LatencyMode: s.config.LatencyMode, Logger: s.logger})
+	s.admin, err = admin.NewHandler(admin.Options{
+		DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder,
+		GetLatencyMode: s.getLatencyMode, ResolveSettings: s.describeSettings, Logger: s.logger,
+	})
 	return err
 }
 
+func (s *server) getLatencyMode() channel.LatencyMode { return s.getSettings().LatencyMode }
+
+func (s *server) hasWebhook() bool { return s.getSettings().Webhook.URL != "" }
+
 func (s *server) buildWebhooks() (err error) {
-	if s.config.Webhook.URL != "" {
+	if s.secrets.WebhookSecret != "" {
 		s.webhooks, err = webhook.New(webhook.Options{
-			URL: s.config.Webhook.URL, Secret: s.secrets.WebhookSecret, MaxAge: s.config.Webhook.MaxAge,
+			GetSettings: func() webhook.Settings { return webhook.Settings(s.getSettings().Webhook) }, Secret: s.secrets.WebhookSecret,
 			Store: s.metadata, Membership: s.membership, PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
 		})
 	}

@@ -71,7 +71,7 @@ func (s *server) updateAdmissionDisk(writeRate float64) diskLoad {
 func (s *server) describeDisk() (diskLoad, error) {
 	capacityBytes, err := s.measureDiskCapacity()
 	fullAt := s.diskFullAt.Load()
-	return diskLoad{capacityBytes, s.diskWriteRate.computeMean(), fullAt != nil && time.Since(*fullAt) < computeStorageTime(&s.config)}, err
+	return diskLoad{capacityBytes, s.diskWriteRate.computeMean(), fullAt != nil && time.Since(*fullAt) < computeStorageTime(s.getSettings())}, err
 }
 
 func (s *server) measureDiskCapacity() (int64, error) {

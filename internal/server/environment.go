@@ -29,6 +29,7 @@ type Environment struct {
 	Machine       Machine
 	BootID        uint64           // See cluster.Server.
 	ReloadSignals <-chan os.Signal // Optional; receives SIGHUP.
+	Reloader      *Reloader        // Optional.
 }
 
 // Metadata is the part of *etcd.Store that a server uses.
@@ -42,6 +43,7 @@ type Metadata interface {
 	HasStalledMember() bool
 	IsFull() bool
 	ForceRecovery(ctx context.Context) error
+	RenewCertificate(certificate, key []byte) error
 }
 
 // Machine reports the cores and the memory that a server may use; see package host.

@@ -33,7 +33,7 @@ type partReader struct {
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
-		DerivePassphrase: s.deriveSRTPassphrase, LatencyMode: s.config.LatencyMode, PartReader: partReader{s.router, s.replica},
+		DerivePassphrase: s.deriveSRTPassphrase, GetLatencyMode: s.getLatencyMode, PartReader: partReader{s.router, s.replica},
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetRevision: s.membership.GetRevision, RefusesHedges: s.newHedgeFilter(),

@@ -127,7 +127,7 @@ func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usa
 		admission.HeapMemory: heapBytes / float64(s.capacity.heapBytes),
 	}
 	if diskBytes := s.capacity.diskBytes.Load(); diskBytes > 0 {
-		usage[admission.DiskSpace] = writeRate * computeStorageTime(&s.config).Seconds() / float64(diskBytes)
+		usage[admission.DiskSpace] = writeRate * computeStorageTime(s.getSettings()).Seconds() / float64(diskBytes)
 	}
 	if limit := s.config.Limits.WriteRate; limit > 0 {
 		usage[admission.WriteRate] = writeRate / float64(limit)

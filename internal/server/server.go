@@ -39,13 +39,15 @@ import (
 )
 
 type server struct {
-	environment Environment
-	config      config.Config
-	secrets     config.Secrets
-	revocations registry.Revocations // Beside the token files, at the start.
-	tls         tlsConfigs
-	logger      *slog.Logger
-	metrics     *prometheus.Registry
+	environment  Environment
+	config       config.Config // At the start; getSettings has the live keys.
+	settings     settingsCache
+	reloadCounts *prometheus.CounterVec
+	secrets      config.Secrets
+	revocations  registry.Revocations // Beside the token files, at the start.
+	tls          tlsConfigs
+	logger       *slog.Logger
+	metrics      *prometheus.Registry
 
 	credentials peer.Credentials
 	peerClient  *http.Client
@@ -71,7 +73,7 @@ type server struct {
 	admin      *admin.Handler
 	history    dashboard.History
 	outcomes   outcomes.Log
-	webhooks   *webhook.Sender // Nil without a webhook URL.
+	webhooks   *webhook.Sender // Nil without a webhook secret.
 
 	isStarted           atomic.Bool
 	forbidsWorkerHedges atomic.Bool   // See updateWorkerHedges.
@@ -95,11 +97,12 @@ type server struct {
 }
 
 // Run runs a server until ctx ends, and then hands its work over to the others.
-func Run(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
+func Run(ctx context.Context, configuration config.Config, reloader *Reloader, logger *slog.Logger) error {
 	environment, err := openEnvironment()
 	if err != nil {
 		return err
 	}
+	environment.Reloader = reloader
 	return environment.Run(ctx, configuration, logger)
 }
 
@@ -130,7 +133,7 @@ func (e Environment) runOnce(ctx context.Context, configuration config.Config, l
 	if err := s.listen(); err != nil {
 		return err
 	}
-	s.runTask(s.reloadPublicCertificate)
+	s.runTask(s.handleReloadSignals)
 	s.runTask(s.logExpiringCertificates)
 	runCtx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
@@ -207,7 +210,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.runQuarantineSaves)
 	s.runTask(s.shards.Run)
 	s.runTask(func(ctx context.Context) {
-		s.shards.PublishFloors(ctx, s.config.Retention, s.replica.SetFloors)
+		s.shards.PublishFloors(ctx, func() time.Duration { return s.getSettings().Retention }, s.replica.SetFloors)
 	})
 	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.sampleStatus) })
 	s.runTask(s.deleteExpiredOutcomes)

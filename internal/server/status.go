@@ -41,7 +41,7 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
-		Bottleneck: string(s.getBottleneck()), Certificates: s.tls.listExpiringCertificates(), Settings: s.config.DescribeClusterWideSettings(s.secrets),
+		Bottleneck: string(s.getBottleneck()), Certificates: s.tls.listExpiringCertificates(), Settings: s.getSettings().DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full, Unresponsive: storage.Unresponsive,

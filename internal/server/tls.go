@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,28 +22,32 @@ const commonExpiryTolerance = timing.Housekeeping
 // minRemainingServerCount servers hold the copies of an object.
 const minRemainingServerCount = 2
 
-var errCertificateExpired = errors.New("tls.certificate has expired; renew it and restart this server")
+var errCertificateExpired = errors.New("tls.certificate has expired; renew it, send SIGHUP and run 'sparecast server resume'")
 
 // tlsConfigs has a nil field for each kind of listener without TLS.
 type tlsConfigs struct {
 	peer   *tls.Config // Mutual; also used for dialling.
 	public *tls.Config
 
+	identity          *pki.Identity                   // Of peer.
 	authorityExpiry   time.Time                       // Zero if unknown.
 	publicCertificate atomic.Pointer[tls.Certificate] // Nil without tls.public_certificate.
 }
 
 func (c *tlsConfigs) loadFiles(files config.TLS) (err error) {
-	var clusterCertificate *tls.Certificate
 	if files.IsEnabled() {
-		if c.peer, err = pki.LoadMutualConfig(files.CA, files.Certificate, files.Key); err != nil {
+		if c.identity, err = pki.LoadIdentity(files.CA, files.Certificate, files.Key); err != nil {
 			return err
 		}
-		clusterCertificate, c.authorityExpiry = &c.peer.Certificates[0], pki.FindAuthorityExpiry(c.peer)
+		c.peer, c.authorityExpiry = c.identity.Config, c.identity.FindAuthorityExpiry()
 	}
 	if files.IsEnabled() || files.PublicCertificate != "" {
 		c.public = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return pki.Certificates{Cluster: clusterCertificate, Public: c.publicCertificate.Load(), IsPublicWithoutSNI: files.PublicWithoutSNI}.Select(hello), nil
+			certificates := pki.Certificates{Public: c.publicCertificate.Load(), IsPublicWithoutSNI: files.PublicWithoutSNI}
+			if c.identity != nil {
+				certificates.Cluster = c.identity.GetCertificate()
+			}
+			return certificates.Select(hello), nil
 		}}
 	}
 	return c.loadPublicCertificate(files)
@@ -61,22 +66,23 @@ func (c *tlsConfigs) loadPublicCertificate(files config.TLS) error {
 	return nil
 }
 
-// reloadPublicCertificate handles each SIGHUP until ctx ends.
-func (s *server) reloadPublicCertificate(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.environment.ReloadSignals:
-		}
-		if err := s.tls.loadPublicCertificate(s.config.TLS); err != nil {
-			s.logger.Error("received SIGHUP; the previous certificate stays in use", "error", err)
-		} else if certificate := s.tls.publicCertificate.Load(); certificate != nil {
-			s.logger.Info("received SIGHUP and reloaded tls.public_certificate; other changes need a restart", "expiry", certificate.Leaf.NotAfter)
-		} else {
-			s.logger.Info("received SIGHUP, which reloads only tls.public_certificate; other changes need a restart")
-		}
+// reloadPeerCertificate keeps the previous certificate after an error. Established connections continue.
+func (s *server) reloadPeerCertificate() error {
+	if s.tls.identity == nil {
+		return nil
 	}
+	files := s.config.TLS
+	certificate, certificateErr := s.environment.ReadFile(files.Certificate)
+	key, keyErr := s.environment.ReadFile(files.Key)
+	address, addressErr := url.Parse(s.config.Advertise.PeerURL)
+	err := errors.Join(certificateErr, keyErr, addressErr)
+	if err == nil {
+		err = s.tls.identity.Renew(certificate, key, address.Hostname())
+	}
+	if err != nil {
+		return fmt.Errorf("load tls.certificate %s and tls.key %s: %w", files.Certificate, files.Key, err)
+	}
+	return s.metadata.RenewCertificate(certificate, key)
 }
 
 // getPeerCertificateExpiry returns the zero time without TLS.
@@ -84,7 +90,7 @@ func (c *tlsConfigs) getPeerCertificateExpiry() time.Time {
 	if c.peer == nil {
 		return time.Time{}
 	}
-	return c.peer.Certificates[0].Leaf.NotAfter
+	return c.identity.GetCertificate().Leaf.NotAfter
 }
 
 func (c *tlsConfigs) hasPeerCertificateExpired() bool {

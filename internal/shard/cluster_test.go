@@ -92,8 +92,8 @@ func (c *testCluster) startServer(index int) {
 	})
 	require.NoError(c.t, err)
 	options := Options{
-		ShardCount: testShardCount, CommitInterval: 50 * time.Millisecond, EmitsEvents: true,
-		Settings: timeline.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second},
+		ShardCount: testShardCount, GetCommitInterval: func() time.Duration { return 50 * time.Millisecond }, EmitsEvents: func() bool { return true },
+		Settings: timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return 30 * time.Second }},
 		Store:    server.client, Membership: server, Registry: c, Dispatcher: c, Now: server.getNow, Logger: logger,
 		Admission: server.admission,
 	}

@@ -22,7 +22,7 @@ func (m *Manager) runCommits(ctx context.Context) {
 	var slow slowCommits
 	var recent recentCommits
 	previousSentAt := m.options.Now()
-	monotonic.RepeatAligned(ctx, m.options.CommitInterval, func() {
+	monotonic.RepeatAligned(ctx, m.options.GetCommitInterval, func() {
 		sentAt := m.options.Now()
 		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
 		if view, _ := m.options.Membership.GetView(); sentAt-previousSentAt > outageDuration || !view.HasQuorum {

@@ -31,7 +31,7 @@ func (s *floorSummary) CodeFields(c *wire.Codec) {
 // each shard's objects. A published floor never exceeds the shard's committed floor, which is what keeps
 // listed objects. The local clock only delays it: by the time that HLS grants a segment after it
 // has left the playlist, and until objects have reached the age retention.
-func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, publish func(floors []int64)) {
+func (m *Manager) PublishFloors(ctx context.Context, getRetention func() time.Duration, publish func(floors []int64)) {
 	type observation struct {
 		at     time.Duration
 		floors []int64
@@ -42,7 +42,9 @@ func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, pu
 			return
 		}
 	}
+	var limit int64 // It never falls, since a longer retention restores no object.
 	update := func() {
+		retention := getRetention()
 		view, _ := m.options.Membership.GetView()
 		controller, _ := view.FindController()
 		readFloors := m.readFloorSummary
@@ -68,7 +70,7 @@ func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, pu
 		if len(observations) > 0 && observations[0].at <= graceStart {
 			deletionFloors = expandShards(m.options.ShardCount, observations[0].floors)
 		}
-		limit := m.getRevisionAt(retention)
+		limit = max(limit, m.getRevisionAt(retention))
 		for index := range deletionFloors {
 			deletionFloors[index] = min(deletionFloors[index], limit)
 		}

@@ -29,7 +29,7 @@ type storedShard struct {
 	Playlists map[string]string // By channel name and ladder index.
 }
 
-var storedSettings = &timeline.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second}
+var storedSettings = &timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return 30 * time.Second }}
 
 // addedSinceVersion1 matches what the multivariant playlist has gained.
 var addedSinceVersion1 = regexp.MustCompile(`#EXT-X-INDEPENDENT-SEGMENTS\n|,AVERAGE-BANDWIDTH=\d+|,NAME="\w+"`)

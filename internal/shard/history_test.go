@@ -26,7 +26,7 @@ func TestExpiryContinuesAfterARestartOfAllServers(t *testing.T) {
 					defer cancel()
 					floors := make([]atomic.Int64, len(c.servers))
 					for index, server := range c.servers {
-						go server.PublishFloors(ctx, retention, func(published []int64) { floors[index].Store(published[1]) })
+						go server.PublishFloors(ctx, func() time.Duration { return retention }, func(published []int64) { floors[index].Store(published[1]) })
 					}
 					for range 35 {
 						source := c.newSource(1, int64(len(revisions)))

@@ -34,7 +34,7 @@ func TestOnlyTheControllerReadsEveryHead(t *testing.T) {
 		view, _ := c.servers[0].GetView()
 		controller, _ := view.FindController()
 		for _, server := range c.servers {
-			go server.PublishFloors(t.Context(), time.Second, func([]int64) {})
+			go server.PublishFloors(t.Context(), func() time.Duration { return time.Second }, func([]int64) {})
 		}
 		time.Sleep(2 * floorPublicationInterval)
 		listCounts := make([]atomic.Int64, len(c.servers))

@@ -72,10 +72,10 @@ type Options struct {
 	// MinShardsPerServer makes the shards split while there are fewer for each eligible server.
 	MinShardsPerServer int
 	Settings           timeline.Settings
-	// CommitInterval is the time between transactions. All owned shards share one.
-	CommitInterval time.Duration
-	// EmitsEvents enables the outbox under channel.EventKeyPrefix.
-	EmitsEvents bool
+	// GetCommitInterval returns the time between transactions. All owned shards share one.
+	GetCommitInterval func() time.Duration
+	// EmitsEvents, if set, reports whether events go to the outbox under channel.EventKeyPrefix.
+	EmitsEvents func() bool
 
 	Store      kv.Store
 	Membership Membership
@@ -115,8 +115,8 @@ func NewManager(options Options) (*Manager, error) {
 	if options.ShardCount < 1 || options.ShardCount > MaxCount {
 		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", options.ShardCount, MaxCount)
 	}
-	if options.CommitInterval <= 0 || options.Settings.ReconnectWindow <= 0 {
-		return nil, fmt.Errorf("commit interval %v and reconnect window %v must be positive", options.CommitInterval, options.Settings.ReconnectWindow)
+	if options.GetCommitInterval == nil || options.Settings.GetReconnectWindow == nil {
+		return nil, errors.New("options GetCommitInterval and Settings.GetReconnectWindow are required")
 	}
 	if err := options.Settings.Ladder.Validate(); err != nil {
 		return nil, err

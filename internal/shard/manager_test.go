@@ -127,7 +127,7 @@ func TestFloorSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
 		var floor atomic.Int64
-		go c.getServer(0).PublishFloors(t.Context(), time.Second, func(floors []int64) { floor.Store(floors[1]) })
+		go c.getServer(0).PublishFloors(t.Context(), func() time.Duration { return time.Second }, func(floors []int64) { floor.Store(floors[1]) })
 		pausedUpload := c.newSource(1, 30)
 		var revisions []int64
 		for index := range int64(30) {

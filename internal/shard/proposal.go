@@ -165,7 +165,7 @@ func (m *Manager) proposeEvents(p *proposal) {
 		default:
 			continue
 		}
-		if m.options.EmitsEvents {
+		if m.options.EmitsEvents != nil && m.options.EmitsEvents() {
 			event.ID, event.Time = fmt.Sprintf("%s-%012x", state.id, p.shard.head.nextPosition), time.Now().UTC()
 			value, _ := json.Marshal(event) // An Event has no field that can fail.
 			p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: channel.EventKeyPrefix + event.ID, Value: value})

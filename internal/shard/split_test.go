@@ -90,7 +90,7 @@ func TestSplitOfALargeShardKeepsEveryPlaylistAndObject(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var floors atomic.Pointer[[]int64]
-		go c.servers[0].PublishFloors(ctx, time.Second, func(published []int64) { floors.Store(&published) })
+		go c.servers[0].PublishFloors(ctx, func() time.Duration { return time.Second }, func(published []int64) { floors.Store(&published) })
 		sources := make([]timeline.Source, channelCount)
 		var saves sync.WaitGroup
 		for index := range sources {

@@ -291,3 +291,5 @@ func (c *metadataClient) RegisterPeerRoutes(httpapi.Router) {}
 func (c *metadataClient) IsFull() bool { return false }
 
 func (c *metadataClient) ForceRecovery(context.Context) error { return errors.ErrUnsupported }
+
+func (c *metadataClient) RenewCertificate(_, _ []byte) error { return errors.ErrUnsupported }

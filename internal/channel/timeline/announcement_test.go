@@ -9,7 +9,7 @@ import (
 
 func TestBroadcastThatTimesOutBeforeItsFirstListingIsAnnounced(t *testing.T) {
 	o := newOwner(t)
-	o.settings.ReconnectWindow = 5 * time.Second
+	o.settings.GetReconnectWindow = func() time.Duration { return 5 * time.Second }
 	var kinds []RecordKind
 	o.onRecord = func(record *Record) {
 		if record.Kind == KindAnnounce || record.Kind == KindTimeout {

@@ -198,9 +198,9 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	if c.isEnded {
 		return records
 	}
-	windowEnd := c.activeAt + c.settings.ReconnectWindow
+	windowEnd := c.activeAt + c.settings.GetReconnectWindow()
 	if now >= windowEnd {
-		windowEnd = c.findDisconnectInstant() + c.settings.ReconnectWindow
+		windowEnd = c.findDisconnectInstant() + c.settings.GetReconnectWindow()
 	}
 	if c.hasReached(max(windowEnd, min(c.sessions.findConnectedUntil(), windowEnd+maxFirstSegmentDelay)), now) {
 		if c.isSealing = c.open != nil; c.isSealing {

@@ -32,8 +32,8 @@ const (
 // Settings are shared by all channels.
 type Settings struct {
 	Ladder media.Ladder
-	// ReconnectWindow is how long a silent broadcast stays live.
-	ReconnectWindow time.Duration
+	// GetReconnectWindow returns how long a silent broadcast stays live.
+	GetReconnectWindow func() time.Duration
 	// ListFailureInstants, if set, returns when servers have failed.
 	ListFailureInstants func() []time.Duration
 	// Timing is NewDefaultTiming if it is zero.

@@ -71,7 +71,7 @@ func TestReplacedBroadcastStaysClosedThroughAReconnectLoop(t *testing.T) {
 	_, err := o.upload(o.newSource("b0", 0), 0)
 	require.ErrorIs(t, err, ErrBroadcastClosed)
 
-	o.advance(testSettings.ReconnectWindow + endedListingDuration + time.Second)
+	o.advance(testSettings.GetReconnectWindow() + endedListingDuration + time.Second)
 	require.True(t, o.IsOffline())
 	require.Len(t, o.follower.closedBroadcasts, maxClosedBroadcastsOffline)
 }

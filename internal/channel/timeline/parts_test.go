@@ -108,7 +108,7 @@ func TestPartsNeedTheLiveIncumbentInLowLatencyMode(t *testing.T) {
 func TestOpenSegmentIsSealedBeforeItsBroadcastEnds(t *testing.T) {
 	for name, endBroadcast := range map[string]func(*testing.T, *owner){
 		"timeout": func(t *testing.T, o *owner) {
-			o.advanceAndSeal(testSettings.ReconnectWindow + MaxResultTimeout)
+			o.advanceAndSeal(testSettings.GetReconnectWindow() + MaxResultTimeout)
 			require.True(t, o.hasEndTag())
 		},
 		"close": func(t *testing.T, o *owner) {

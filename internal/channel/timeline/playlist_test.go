@@ -18,7 +18,7 @@ const commitInterval = 50 * time.Millisecond
 
 var (
 	testTiming   = Timing{ListingOffset: 3500 * time.Millisecond, ResultTimeout: 5500 * time.Millisecond}
-	testSettings = &Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second, Timing: testTiming}
+	testSettings = &Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return 30 * time.Second }, Timing: testTiming}
 	fullHD       = media.Format{Width: 1920, Height: 1080, FrameRate: 60, VideoCodec: "avc1.64002a", AudioCodec: "mp4a.40.2"}
 )
 

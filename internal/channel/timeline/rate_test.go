@@ -98,7 +98,7 @@ func TestReconnectWithinItsWindowKeepsThePlaylistLength(t *testing.T) {
 	for index := range int64(30) {
 		o.save(o.newSource("a", index), 1)
 		if o.advance(media.TargetDuration); index == 15 {
-			o.advance(testSettings.ReconnectWindow - 2*media.TargetDuration)
+			o.advance(testSettings.GetReconnectWindow() - 2*media.TargetDuration)
 		}
 		require.GreaterOrEqual(t, len(o.Describe().Segments), min(int(index)+1, minWindowLength))
 	}

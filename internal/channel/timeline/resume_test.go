@@ -12,7 +12,7 @@ func TestBroadcastThatResumesInsideAGOPListsNothingBeforeItsNextKeyframe(t *test
 		t.Run(name, func(t *testing.T) {
 			o := newOwner(t)
 			o.save(o.newSource("a", 0), 4)
-			o.advance(o.settings.ReconnectWindow + 10*time.Second)
+			o.advance(o.settings.GetReconnectWindow() + 10*time.Second)
 			_, err := o.upload(o.newSource("a", 2), 4)
 			require.Equal(t, &IndexConflictError{Index: 2, ExpectedIndex: 1}, err, "only a refused index may be skipped")
 			for _, index := range []int64{1, 2} {

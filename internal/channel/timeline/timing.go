@@ -155,7 +155,7 @@ func (c *Channel) ResumeSilence(now, minWindow time.Duration, getServedTime func
 	case len(c.segments) == 0:
 	case !c.isEnded:
 		servedTime := getServedTime(c.segments[len(c.segments)-1].savedRevision)
-		c.activeAt = now - max(0, min(servedTime, c.settings.ReconnectWindow-minWindow))
+		c.activeAt = now - max(0, min(servedTime, c.settings.GetReconnectWindow()-minWindow))
 		if !c.sessions.incumbent.IsStream && servedTime >= segmentTimeout+timing.Failover {
 			c.sessions.incumbent.progressedAt = c.activeAt // It missed a segment before the previous owner failed.
 		}

@@ -31,7 +31,7 @@ func TestEndedPlaylistGetsNoFurtherEntry(t *testing.T) {
 			o.broadcastSegments("a", 2)
 			next := o.newSource("b", 0)
 			if resumesBroadcast {
-				o.advance(testSettings.ReconnectWindow)
+				o.advance(testSettings.GetReconnectWindow())
 				next = o.newSource("a", 2)
 			} else {
 				o.endBroadcast()

@@ -55,9 +55,9 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 
 // countOutdatedSegments bounds the age of the window of a publisher that is slower than real time,
 // since the oldest listed object keeps those of the whole shard on disk. A real-time publisher stays
-// below the bound even if it is silent for the ReconnectWindow. The newest segment always remains.
+// below the bound even if it is silent for the reconnect window. The newest segment always remains.
 func (c *Channel) countOutdatedSegments(segments []*segment, now time.Duration) (count int) {
-	maxAge := c.settings.ReconnectWindow + 2*minListingDuration
+	maxAge := c.settings.GetReconnectWindow() + 2*minListingDuration
 	for count < len(segments)-1 && now >= max(segments[count].savedAt, c.trimmableAt)+maxAge {
 		count++
 	}

@@ -32,8 +32,8 @@ type Store struct {
 	latency    latencyEstimate
 	retries    *budget.Budget
 	history    history
-	revision   atomic.Int64 // A recent revision that a call has returned.
-	tlsCopies  []*os.File
+	revision   atomic.Int64         // A recent revision that a call has returned.
+	tlsCopies  map[*string]*os.File // By their field of options.TLS.
 
 	ctx    context.Context // Ends with Close.
 	cancel context.CancelFunc

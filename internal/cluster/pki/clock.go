@@ -12,9 +12,8 @@ import (
 // validityClock gives the time at which peers' certificates must be valid. It ignores a step of the wall clock out of the validity
 // of the own or a known peer's certificate: established connections would keep the server ready while it could open no others.
 type validityClock struct {
-	certificate *x509.Certificate
-
 	mutex            sync.Mutex
+	certificate      *x509.Certificate
 	peerCertificates map[string]*x509.Certificate // The latest verified one, by subject.
 	// The latest accepted wall clock time, and the monotonic clock then.
 	validTime    time.Time
@@ -22,11 +21,12 @@ type validityClock struct {
 }
 
 // installValidityClock sets config.Time and config.VerifyConnection.
-func installValidityClock(config *tls.Config, getWallTime func() time.Time) {
+func installValidityClock(config *tls.Config, getWallTime func() time.Time) *validityClock {
 	clock := &validityClock{certificate: config.Certificates[0].Leaf, peerCertificates: map[string]*x509.Certificate{}}
 	config.Time = func() time.Time { return clock.selectTime(getWallTime(), monotonic.Now()) }
 	config.Time() // The wall clock may step before the first handshake.
 	config.VerifyConnection = clock.recordPeerCertificate
+	return clock
 }
 
 // recordPeerCertificate runs after the standard verification has succeeded.

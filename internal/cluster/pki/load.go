@@ -66,16 +66,11 @@ func parseCertificates(data []byte) (certificates []*x509.Certificate) {
 	return certificates
 }
 
-// FindAuthorityExpiry returns when the last chain from the certificate of config, a result of LoadMutualConfig, loses
-// one of its authorities. It returns the zero time if the certificate has no valid chain.
-func FindAuthorityExpiry(config *tls.Config) (expiry time.Time) {
-	certificate := config.Certificates[0]
-	options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
-	for _, intermediateDER := range certificate.Certificate[1:] {
-		if intermediate, err := x509.ParseCertificate(intermediateDER); err == nil {
-			options.Intermediates.AddCert(intermediate)
-		}
-	}
+// FindAuthorityExpiry returns when the last chain from the certificate loses one of its authorities.
+// It returns the zero time if the certificate has no valid chain.
+func (i *Identity) FindAuthorityExpiry() (expiry time.Time) {
+	certificate := i.GetCertificate()
+	options := buildVerifyOptions(certificate, i.Config.RootCAs)
 	// An authority may have expired since the certificate was issued, or have been issued after it.
 	for _, options.CurrentTime = range []time.Time{certificate.Leaf.NotBefore, time.Now()} {
 		chains, _ := certificate.Leaf.Verify(options)

@@ -24,6 +24,7 @@ type Backup struct {
 	Tokens    []*token          `json:"tokens"`
 	// The remaining fields need format version 4.
 	SigningKeys []SigningKey `json:"signing_keys,omitempty"`
+	Settings    Settings     `json:"settings,omitempty"`
 }
 
 // ConflictPolicy decides about a channel or pool that exists with other settings than in the backup.
@@ -57,7 +58,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
 		backup := Backup{
 			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
-			Pools: r.GetPools(), Tokens: r.mirror.listTokens(), SigningKeys: r.mirror.listSigningKeys(),
+			Pools: r.GetPools(), Tokens: r.mirror.listTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
 		}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
@@ -125,6 +126,11 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if err != nil {
 		return RestoreResult{}, err
 	}
+	settingsSteps, err := r.planSettingsRestore(backup.Settings)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	steps = append(steps, settingsSteps...)
 	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {

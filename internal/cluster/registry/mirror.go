@@ -93,6 +93,7 @@ type mirror struct {
 	staleTokens  table[struct{}]   // By hash; see SeedTrust.
 	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
 	seeding      table[seedState]  // Only operatorSeedName.
+	settings     collection[Settings]
 	signingKeys  table[signingKeyRecord]
 	pools        table[poolRecord]
 	drains       table[Drains]
@@ -111,6 +112,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
+	m.settings.prefix, m.settings.kind = settingsPrefix+"overrides/", "settings"
 	m.signingKeys.prefix, m.signingKeys.complete = settingsPrefix+"signing-keys/", decodeSigningKey
 	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
 	m.revocations.prefix, m.revocations.onChange = settingsPrefix+"revocations/", func(_, _ *Revocation) { broadcastSignal(&m.accessChanged) }
@@ -142,6 +144,7 @@ func (m *mirror) apply(change kv.Change) {
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
+	m.settings.apply(change, m.logger)
 	m.signingKeys.apply(change, m.logger)
 	m.staleTokens.apply(change, m.logger)
 	m.revocations.apply(change, m.logger)

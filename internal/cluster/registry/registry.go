@@ -59,6 +59,8 @@ type Options struct {
 	Format *wire.Format
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
 	IsStoreFull func() bool
+	// ValidateSettings, if set, checks the keys and values of an update.
+	ValidateSettings func(Settings) error
 	// HasArchive says that channels may be recorded.
 	HasArchive bool
 }

@@ -62,8 +62,8 @@ type Pacer interface {
 type Options struct {
 	Ladder media.Ladder
 	Format *wire.Format
-	// MasterListsGaps makes master.m3u8 the same as master-gaps.m3u8.
-	MasterListsGaps bool
+	// MasterListsGaps, if set, reports whether master.m3u8 is the same as master-gaps.m3u8.
+	MasterListsGaps func() bool
 	// These limits keep what viewers hold away from publishers and workers. MaxSegmentBytes bounds
 	// the distinct segments that are being sent.
 	MaxConnections, MaxRequests, MaxSegmentBytes int
@@ -124,7 +124,7 @@ func New(options Options) (*Origin, error) {
 // RegisterRoutes adds the viewers' routes. ExtractToken must precede router.
 func (o *Origin) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET /hls/{channel}/master.m3u8", o.forChannel(o.serveMultivariant(o.options.MasterListsGaps)))
-	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(true)))
+	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(func() bool { return true })))
 	router.HandleFunc("GET /hls/{channel}/"+hls.ThumbnailFileName, o.forChannel(o.serveThumbnail))
 	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
 	router.HandleFunc("GET /hls/{channel}/"+hls.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))

@@ -21,12 +21,12 @@ var (
 	playlistVary = []string{"Accept-Encoding"}
 )
 
-func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
-	view := timeline.ViewFilled
-	if listsGaps {
-		view = timeline.ViewGaps
-	}
+func (o *Origin) serveMultivariant(listsGaps func() bool) channelHandler {
 	return func(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+		view := timeline.ViewFilled
+		if listsGaps != nil && listsGaps() {
+			view = timeline.ViewGaps
+		}
 		query := shard.Query{Channel: target.ID, Rendition: timeline.MultivariantIndex, View: view, BanEndRevision: target.BanEndRevision}
 		if isForChromium(r, view) {
 			query.View = timeline.ViewAligned

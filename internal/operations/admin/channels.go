@@ -66,9 +66,12 @@ func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
 	if streamKey != "" && h.derivePassphrase != nil {
 		passphrase = h.derivePassphrase(c)
 	}
+	if c.LatencyMode == "" && h.getLatencyMode != nil {
+		c.LatencyMode = h.getLatencyMode()
+	}
 	return Channel{
 		Name: c.Name, ID: c.ID.String(), Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled, Live: h.isLive(c),
-		LatencyMode: cmp.Or(c.LatencyMode, h.latencyMode, channel.LatencyStandard), Record: c.Record,
+		LatencyMode: cmp.Or(c.LatencyMode, channel.LatencyStandard), Record: c.Record,
 		PlaybackPolicy: cmp.Or(c.PlaybackPolicy, channel.PlaybackPublic), Ladder: cmp.Or(c.Ladder, channel.DefaultLadder), MaxBitrate: c.MaxBitrate,
 		StreamKey: streamKey, SRTPassphrase: passphrase,
 	}

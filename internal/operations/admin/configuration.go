@@ -26,7 +26,7 @@ type SettingConflict struct {
 
 var renewalStepsByKey = map[string]string{
 	"tls.ca":                 "Renew each server with `sparecast init --add`, and give its new ca.crt to all servers, workers and other clients.",
-	"tls.certificate":        "Renew it with `sparecast init --add`, and restart the server.",
+	"tls.certificate":        "Renew it with `sparecast init --add`, and send the server SIGHUP.",
 	"tls.public_certificate": "Replace its files, and send the server SIGHUP.",
 }
 
@@ -60,6 +60,6 @@ func (d *diagnosis) checkSettings() {
 		for _, value := range slices.Sorted(maps.Keys(conflict.ServersByValue)) {
 			values = append(values, fmt.Sprintf("%s on %s", value, joinNames(conflict.ServersByValue[value])))
 		}
-		d.addProblem(SeverityWarning, "Settings differ", "%s is %s. Give all servers the same value, and restart them one at a time.", conflict.Key, strings.Join(values, ", but "))
+		d.addProblem(SeverityWarning, "Settings differ", "%s is %s. Use `sparecast settings set` if it has this key, or else give all servers the same value and restart them one at a time.", conflict.Key, strings.Join(values, ", but "))
 	}
 }

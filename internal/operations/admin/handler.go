@@ -49,10 +49,13 @@ type Options struct {
 	Describer   Describer
 	CollectRuns RunCollector
 	Ladder      media.Ladder
-	LatencyMode channel.LatencyMode // The cluster's default.
 	Logger      *slog.Logger
 	// DerivePassphrase, if set, returns a channel's SRT passphrase.
 	DerivePassphrase func(channel.Channel) string
+	// ResolveSettings returns the values in effect under the overrides, by key.
+	ResolveSettings func(overrides registry.Settings) map[string]any
+	// GetLatencyMode, if set, returns the cluster's default.
+	GetLatencyMode func() channel.LatencyMode
 }
 
 // Handler serves the admin routes that the registry backs.
@@ -61,10 +64,11 @@ type Handler struct {
 	describer   Describer
 	collectRuns RunCollector
 	ladder      media.Ladder
-	latencyMode channel.LatencyMode
 	logger      *slog.Logger
 
 	derivePassphrase func(channel.Channel) string
+	resolveSettings  func(registry.Settings) map[string]any
+	getLatencyMode   func() channel.LatencyMode
 }
 
 // NewHandler validates options.
@@ -72,7 +76,10 @@ func NewHandler(options Options) (*Handler, error) {
 	if options.Registry == nil || options.Describer == nil || options.CollectRuns == nil || options.Logger == nil {
 		return nil, errors.New("admin options Registry, Describer, CollectRuns and Logger are required")
 	}
-	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.LatencyMode, options.Logger, options.DerivePassphrase}, nil
+	return &Handler{
+		registry: options.Registry, describer: options.Describer, collectRuns: options.CollectRuns, ladder: options.Ladder, logger: options.Logger,
+		derivePassphrase: options.DerivePassphrase, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
+	}, nil
 }
 
 // route returns the status and the JSON body of a success. A versionedBody also counts beside an error.
@@ -119,6 +126,8 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"POST /v1/tokens":                             h.createToken,
 		"DELETE /v1/tokens/{id}":                      h.revokeToken,
 		"POST /v1/revocations":                        h.addRevocations,
+		"GET /v1/settings":                            h.getSettings,
+		"PUT /v1/settings":                            h.putSettings,
 		"GET /v1/backup":                              h.createBackup,
 		"POST /v1/restore":                            h.restoreBackup,
 	} {
@@ -256,7 +265,7 @@ type skippedValue struct{}
 
 func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
 
-var fieldNamePattern = regexp.MustCompile(`^[a-z0-9_]+$`)
+var fieldNamePattern = regexp.MustCompile(`^[a-z0-9_.]+$`)
 
 // rejectFoldedNames checks the fields of a decoded object. encoding/json matches them in any case.
 func rejectFoldedNames(data []byte) error {

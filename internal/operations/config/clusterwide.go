@@ -8,8 +8,8 @@ import (
 	"regexp"
 )
 
-// clusterWideKeyPattern matches the keys that must be equal on all servers, except during a rolling restart.
-var clusterWideKeyPattern = regexp.MustCompile(`^(encoder\..*|ladder|retention|reconnect_window|commit_interval|latency_mode|master_lists_gaps|members|webhook\..*)$`)
+// clusterWideKeyPattern matches the keys besides the live ones that must be equal on all servers, except during a rolling restart.
+var clusterWideKeyPattern = regexp.MustCompile(`^(encoder\.kind|ladder|members)$`)
 
 // DescribeClusterWideSettings returns a short text for each such key, which is equal for equal values. A list, a secret
 // or a URL, which may hold a credential, is given as a keyed digest.
@@ -28,7 +28,7 @@ func (c Config) DescribeClusterWideSettings(secrets Secrets) map[string]string {
 	}
 	for key, field := range c.indexFields() {
 		switch {
-		case !clusterWideKeyPattern.MatchString(key):
+		case !clusterWideKeyPattern.MatchString(key) && !liveKeyPattern.MatchString(key):
 		case field.Kind() == reflect.Slice || key == "webhook.url":
 			settings[key] = computeDigest(field.Interface())
 		default:

@@ -20,31 +20,32 @@ const Version = 1
 
 // Config is the configuration of one server.
 type Config struct {
-	Version         int                 `yaml:"version"`
-	Name            string              `yaml:"name"`
-	Zone            string              `yaml:"zone"`
-	MetadataOnly    bool                `yaml:"metadata_only"`
-	DataDirectory   string              `yaml:"data_directory"`
-	ClusterID       string              `yaml:"cluster_id"`
-	ShardCount      int                 `yaml:"shard_count"`
-	Encoder         Encoder             `yaml:"encoder"`
-	Ladder          media.Ladder        `yaml:"ladder"`
-	Retention       time.Duration       `yaml:"retention"`
-	ReconnectWindow time.Duration       `yaml:"reconnect_window"`
-	CommitInterval  time.Duration       `yaml:"commit_interval"`
-	LatencyMode     channel.LatencyMode `yaml:"latency_mode"`
-	MasterListsGaps bool                `yaml:"master_lists_gaps"`
-	Members         []Member            `yaml:"members"`
-	Listen          Listen              `yaml:"listen"`
-	Advertise       Advertise           `yaml:"advertise"`
-	Storage         Storage             `yaml:"storage"`
-	Limits          Limits              `yaml:"limits"`
-	TLS             TLS                 `yaml:"tls"`
-	AllowPlaintext  bool                `yaml:"allow_plaintext"`
-	Secrets         SecretFiles         `yaml:"secrets"`
-	Webhook         Webhook             `yaml:"webhook"`
-	DrainTimeout    time.Duration       `yaml:"drain_timeout"`
-	Log             Log                 `yaml:"log"`
+	Version             int                 `yaml:"version"`
+	Name                string              `yaml:"name"`
+	Zone                string              `yaml:"zone"`
+	MetadataOnly        bool                `yaml:"metadata_only"`
+	DataDirectory       string              `yaml:"data_directory"`
+	ClusterID           string              `yaml:"cluster_id"`
+	ShardCount          int                 `yaml:"shard_count"`
+	Encoder             Encoder             `yaml:"encoder"`
+	Ladder              media.Ladder        `yaml:"ladder"`
+	Retention           time.Duration       `yaml:"retention"`
+	ReconnectWindow     time.Duration       `yaml:"reconnect_window"`
+	CommitInterval      time.Duration       `yaml:"commit_interval"`
+	LatencyMode         channel.LatencyMode `yaml:"latency_mode"`
+	MasterListsGaps     bool                `yaml:"master_lists_gaps"`
+	AllowDirectPlayback bool                `yaml:"allow_direct_playback"`
+	Members             []Member            `yaml:"members"`
+	Listen              Listen              `yaml:"listen"`
+	Advertise           Advertise           `yaml:"advertise"`
+	Storage             Storage             `yaml:"storage"`
+	Limits              Limits              `yaml:"limits"`
+	TLS                 TLS                 `yaml:"tls"`
+	AllowPlaintext      bool                `yaml:"allow_plaintext"`
+	Secrets             SecretFiles         `yaml:"secrets"`
+	Webhook             Webhook             `yaml:"webhook"`
+	DrainTimeout        time.Duration       `yaml:"drain_timeout"`
+	Log                 Log                 `yaml:"log"`
 }
 
 // Encoder selects what workers run.
@@ -142,9 +143,9 @@ type Log struct {
 	Format string     `yaml:"format"`
 }
 
-// NewLogger returns a logger with the configured level and format.
-func (l Log) NewLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: l.Level}
+// NewLogger returns a logger with the configured format.
+func (l Log) NewLogger(output io.Writer, level slog.Leveler) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
 	if l.Format == "json" {
 		return slog.New(slog.NewJSONHandler(output, options))
 	}

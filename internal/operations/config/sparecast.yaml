@@ -15,6 +15,7 @@ metadata_only: false
 data_directory: data
 
 # The keys from here to members, webhook, and the cluster, origin and webhook secrets must be equal on all servers of a cluster.
+# Those that 'sparecast settings get' lists need no restart, and 'sparecast settings set' overrides this file for them.
 
 # Identifies the cluster. Required.
 cluster_id: ""
@@ -60,6 +61,9 @@ commit_interval: 100ms
 latency_mode: standard
 # If true, master.m3u8 refers to the playlists with EXT-X-GAP tags, on which many players fail.
 master_lists_gaps: false
+# If true, listen.http serves video and /metrics without the origin secret. init writes true, so that a new cluster plays
+# without an edge. Turn it off once viewers use the edge, or anyone who reaches that port can bypass it.
+allow_direct_playback: false
 
 # The servers that run an etcd member: 3 or 5 (1 tolerates no failure; at most 7). Required.
 # A server that is not listed is only an etcd client. Each entry has the keys name, peer_url,
@@ -115,12 +119,12 @@ limits:
   # disk space or write_rate after the loss of one server. 0 turns this off.
   utilization: 0.8
 
-# PEM files. With these three, peer and etcd traffic uses mutual TLS and listen.http uses TLS.
+# PEM files. With these three, peer and etcd traffic uses mutual TLS and listen.http uses TLS. SIGHUP reloads all but ca.
 tls:
   ca: ""
   certificate: ""
   key: ""
-  # Optional, from a public CA, as OBS requires. Clients get it for the names that it holds (SNI). SIGHUP reloads it.
+  # Optional, from a public CA, as OBS requires. Clients get it for the names that it holds (SNI).
   public_certificate: ""
   public_key: ""
   # Whether a client that sends no name, such as HAProxy, gets public_certificate too. Files of release 0.3 lack
@@ -139,7 +143,7 @@ secrets:
   # in revoked-tokens.json beside the file. If it cannot, the first command adds an empty cluster's tokens.
   admin_token_file: ""
   join_token_file: ""
-  # If set, video and /metrics need this secret, or on listen.http an admin token. 'sparecast init' writes origin.secret.
+  # If set, video and /metrics need this secret, or on listen.http an admin token; see allow_direct_playback.
   origin_secret_file: ""
   # Signs webhooks. Required with webhook.url.
   webhook_secret_file: ""
@@ -154,7 +158,7 @@ webhook:
 drain_timeout: 5m
 
 log:
-  # debug, info, warn or error.
+  # debug, info, warn or error. SIGHUP reloads it.
   level: info
   # text or json.
   format: text

@@ -30,21 +30,13 @@ func requireRange[T ~int | ~int64](v *validator, key string, value, minimum, max
 
 // Validate reports every invalid value, one per line. It reads no files.
 func (c Config) Validate() error {
-	v := &validator{errs: []error{channel.ValidateName("server", c.Name), c.Ladder.Validate(), c.LatencyMode.Validate()}}
+	v := &validator{errs: []error{channel.ValidateName("server", c.Name), c.Ladder.Validate(), c.validateLiveKeys()}}
 	v.require(c.ClusterID != "", "cluster_id is required; 'sparecast init' writes a complete configuration")
 	v.require(c.DataDirectory != "", "data_directory is required")
 	v.require(c.Encoder.Kind == encoder.KindFFmpeg || c.Encoder.Kind == encoder.KindSynthetic,
 		"encoder.kind is %q, expected %s or %s", c.Encoder.Kind, encoder.KindFFmpeg, encoder.KindSynthetic)
-	requireRange(v, "encoder.synthetic.rounds_per_pixel", c.Encoder.Synthetic.RoundsPerPixel, 1, 1000)
-	presetErr := c.Encoder.FFmpeg.Validate()
-	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)
 	requireRange(v, "shard_count", c.ShardCount, 1, MaxShardCount)
-	requireRange(v, "retention", c.Retention, time.Second, 24*time.Hour)
-	// A shorter window would end a broadcast between two punctual segments.
-	requireRange(v, "reconnect_window", c.ReconnectWindow, media.TargetDuration+time.Second, time.Hour)
-	requireRange(v, "commit_interval", c.CommitInterval, time.Millisecond, time.Second)
 	requireRange(v, "drain_timeout", c.DrainTimeout, 0, 24*time.Hour)
-	requireRange(v, "webhook.max_age", c.Webhook.MaxAge, time.Second, 7*24*time.Hour)
 	requireRange(v, "limits.connections", c.Limits.Connections, 1, 10_000_000)
 	requireRange(v, "limits.workers", c.Limits.Workers, 1, 10_000_000)
 	requireRange(v, "limits.channels", c.Limits.Channels, 1, 10_000_000)
@@ -57,6 +49,25 @@ func (c Config) Validate() error {
 	c.validateMembers(v)
 	c.validateListeners(v)
 	c.validateSecurity(v)
+	return errors.Join(v.errs...)
+}
+
+func (c Config) validateLiveKeys() error {
+	v := &validator{errs: []error{c.LatencyMode.Validate()}}
+	requireRange(v, "encoder.synthetic.rounds_per_pixel", c.Encoder.Synthetic.RoundsPerPixel, 1, 1000)
+	presetErr := c.Encoder.FFmpeg.Validate()
+	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)
+	requireRange(v, "retention", c.Retention, time.Second, 24*time.Hour)
+	// A shorter window would end a broadcast between two punctual segments.
+	requireRange(v, "reconnect_window", c.ReconnectWindow, media.TargetDuration+time.Second, time.Hour)
+	requireRange(v, "commit_interval", c.CommitInterval, time.Millisecond, time.Second)
+	requireRange(v, "webhook.max_age", c.Webhook.MaxAge, time.Second, 7*24*time.Hour)
+	if c.Webhook.URL != "" {
+		// The URL is not quoted, because it may hold a credential.
+		parsed, err := url.Parse(c.Webhook.URL)
+		v.require(err == nil && isHTTPURL(parsed), "webhook.url must be an http or https URL")
+		v.require(c.Secrets.WebhookSecretFile != "", "webhook.url needs secrets.webhook_secret_file")
+	}
 	return errors.Join(v.errs...)
 }
 
@@ -115,12 +126,6 @@ func (c Config) validateSecurity(v *validator) {
 	v.require((c.TLS.PublicCertificate == "") == (c.TLS.PublicKey == ""), "tls.public_certificate and tls.public_key must be set together")
 	v.require(c.Listen.RTMPS == "" || c.TLS.IsEnabled() || c.TLS.PublicCertificate != "", "listen.rtmps needs tls.certificate or tls.public_certificate")
 	v.require(c.Secrets.ClusterSecretFile != "", "secrets.cluster_secret_file is required")
-	if c.Webhook.URL != "" {
-		// The URL is not quoted, because it may hold a credential.
-		parsed, err := url.Parse(c.Webhook.URL)
-		v.require(err == nil && isHTTPURL(parsed), "webhook.url must be an http or https URL")
-		v.require(c.Secrets.WebhookSecretFile != "", "webhook.url needs secrets.webhook_secret_file")
-	}
 }
 
 func (c Config) validatePeerURL(v *validator, key, value string) {

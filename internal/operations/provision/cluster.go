@@ -67,6 +67,7 @@ func createTemplate(options Options, servers []serverLocation) (config.Config, e
 	if !options.AllowPlaintext && !options.AllowPlaintextIngest {
 		t.Listen.RemovePlaintextIngest() // Added servers follow the template.
 	}
+	t.Listen.Viewer = derivedViewerAddress
 	members, err := selectMembers(options, servers)
 	if err != nil {
 		return t, err
@@ -84,8 +85,18 @@ func createTemplate(options Options, servers []serverLocation) (config.Config, e
 			return t, err
 		}
 	}
+	isSet := func(key string) bool {
+		return slices.ContainsFunc(options.Overrides, func(assignment string) bool { return strings.HasPrefix(assignment, key+"=") })
+	}
+	if !isSet("secrets.origin_secret_file") { // An operator who asks for the secret has an edge already.
+		t.Secrets.OriginSecretFile = originSecretName
+		t.AllowDirectPlayback = t.AllowDirectPlayback || !isSet("allow_direct_playback")
+	}
 	return t, nil
 }
+
+// derivedViewerAddress, in the template, stands for each server's own host and port.
+var derivedViewerAddress = config.PortRange{BasePort: config.DefaultBasePort}.GetAddress(config.ViewerPortOffset)
 
 var perServerKeyPattern = regexp.MustCompile(`^(name|zone|data_directory|advertise\..*|listen\.(http|rtmps?|(encrypted_)?srt|peer|etcd_.*))$`)
 
@@ -102,7 +113,7 @@ func createClusterFiles(options Options, servers []serverLocation) (c clusterFil
 		clusterSecretName: []byte(rand.Text() + "\n"),
 		webhookSecretName: []byte(rand.Text() + "\n"),
 	}
-	// It is written even while the template does not name it, because the shipped Prometheus configuration reads it.
+	// It is written even if the template does not name it, because the shipped Prometheus configuration reads it.
 	if _, err := os.Lstat(filepath.Join(options.Directory, originSecretName)); err != nil {
 		c.files[originSecretName] = []byte(rand.Text() + "\n")
 	}
@@ -153,7 +164,9 @@ func (c clusterFiles) buildServerConfig(server serverLocation, options Options) 
 	if !c.template.Listen.HasPlaintextIngest() {
 		configuration.Listen.RemovePlaintextIngest()
 	}
-	configuration.Listen.Viewer = c.template.Listen.Viewer
+	if configuration.Listen.Viewer = c.template.Listen.Viewer; configuration.Listen.Viewer == derivedViewerAddress {
+		configuration.Listen.Viewer = listener.GetAddress(config.ViewerPortOffset)
+	}
 	configuration.Advertise = config.Advertise{PublicURL: server.getURL(c.template, config.HTTPPortOffset), PeerURL: server.getURL(c.template, config.PeerPortOffset)}
 	return configuration
 }

@@ -105,7 +105,22 @@ func printNextSteps(w io.Writer, options Options, template config.Config, server
 	fmt.Fprintf(w, "3. Copy %s to each borrowed machine, and start a worker:\n     sparecast worker --server %s --join-token-file %s %s\n",
 		workerFiles, strings.Join(listPublicURLs(template, servers), ","), joinTokenName, securityFlag)
 	printPublishingStep(w, template, servers[0])
+	printEdgeStep(w, template, servers)
 	warnAboutMembers(w, options, template, servers)
+}
+
+func printEdgeStep(w io.Writer, template config.Config, servers []serverLocation) {
+	if template.Listen.Viewer != derivedViewerAddress || template.Secrets.OriginSecretFile == "" {
+		return
+	}
+	var urls []string
+	for _, server := range servers {
+		urls = append(urls, server.getURL(template, config.ViewerPortOffset))
+	}
+	fmt.Fprintf(w, "5. For real viewers, give a CDN or the nginx edge the secret in %s and these origins:\n     %s\n", template.Secrets.OriginSecretFile, strings.Join(urls, " "))
+	if template.AllowDirectPlayback {
+		fmt.Fprintln(w, "   Then keep viewers from bypassing it:\n     sparecast settings set allow_direct_playback=false")
+	}
 }
 
 func printPublishingStep(w io.Writer, template config.Config, server serverLocation) {

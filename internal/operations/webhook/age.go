@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// agesKey holds the checkpoints, from which the next controller continues to count toward Options.MaxAge.
+	// agesKey holds the checkpoints, from which the next controller continues to count toward Settings.MaxAge.
 	agesKey = "v1/webhook-ages"
-	// checkpointCount is the number of checkpoints, and of saves, that cover Options.MaxAge.
+	// checkpointCount is the number of checkpoints, and of saves, that cover Settings.MaxAge.
 	checkpointCount = 1000
 )
 
@@ -50,7 +50,7 @@ func (o *outbox) saveAges(ctx context.Context, resolution time.Duration) {
 	o.mutex.Lock()
 	for _, event := range o.storedEvents {
 		age := time.Since(event.pendingSince)
-		if bucket := int64(min(age, o.options.MaxAge) / resolution); bucket > 0 && event.entry.Revision > newestByBucket[bucket].Revision {
+		if bucket := int64(min(age, o.options.GetSettings().MaxAge) / resolution); bucket > 0 && event.entry.Revision > newestByBucket[bucket].Revision {
 			newestByBucket[bucket] = checkpoint{Revision: event.entry.Revision, Age: age}
 		}
 	}

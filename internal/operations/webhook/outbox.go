@@ -62,7 +62,7 @@ func newOutbox(sender *Sender) *outbox {
 
 func (o *outbox) run(ctx context.Context) {
 	o.loadAges(ctx)
-	saveInterval := max(minRetryDelay, o.options.MaxAge/checkpointCount)
+	saveInterval := max(minRetryDelay, o.options.GetSettings().MaxAge/checkpointCount)
 	o.group.Go(func() { monotonic.Repeat(ctx, saveInterval, func() { o.saveAges(ctx, saveInterval) }) })
 	o.group.Go(func() { o.deleteFinishedEvents(ctx) })
 	o.options.Store.Watch(ctx, channel.EventKeyPrefix, func(change kv.Change) { o.applyChange(ctx, change) })
@@ -155,9 +155,9 @@ func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent, attemp
 	if !o.isStored(event.entry.Key) {
 		return true
 	}
-	if time.Since(event.pendingSince) > o.options.MaxAge {
+	if time.Since(event.pendingSince) > o.options.GetSettings().MaxAge {
 		o.expired.Inc()
-		o.options.Logger.Error("webhook event discarded", "id", event.ID, "type", event.Type, "channel", event.Channel, "max_age", o.options.MaxAge)
+		o.options.Logger.Error("webhook event discarded", "id", event.ID, "type", event.Type, "channel", event.Channel, "max_age", o.options.GetSettings().MaxAge)
 		return true
 	}
 	err := o.sendEvent(ctx, event.ID, event.entry.Value, attemptIndex)

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +16,7 @@ func TestSenderUsesTheProxyAlthoughTheProcessHasCachedNone(t *testing.T) {
 	_, _ = http.ProxyFromEnvironment(request)
 	t.Setenv("HTTP_PROXY", "http://proxy.invalid:3128")
 	t.Setenv("NO_PROXY", "exempt.invalid")
-	sender, err := New(Options{PeerClient: failingClient, URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: kvtest.NewStore().NewClient(), Membership: membership{}, Logger: slog.Default()})
+	sender, err := New(Options{PeerClient: failingClient, GetSettings: getTestSettings, Secret: testSecret, Store: kvtest.NewStore().NewClient(), Membership: membership{}, Logger: slog.Default()})
 	require.NoError(t, err)
 	proxy, err := sender.options.Transport.(*http.Transport).Proxy(request)
 	require.NoError(t, err)

@@ -43,7 +43,7 @@ func TestControllerWithoutARouteToTheReceiverPostsThroughAPeer(t *testing.T) {
 		t.Cleanup(group.Wait)
 		for index, transport := range []http.RoundTripper{dropRequest, rejectRequest, f} {
 			sender, err := New(Options{
-				URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: f.store.NewClient(), Logger: slog.New(slog.DiscardHandler),
+				GetSettings: getTestSettings, Secret: testSecret, Store: f.store.NewClient(), Logger: slog.New(slog.DiscardHandler),
 				Membership: fixedMembership{&cluster.View{Self: servers[index].ID, HasQuorum: true, Servers: servers}},
 				Transport:  transport, PeerClient: &http.Client{Transport: callPeer},
 			})

@@ -36,7 +36,7 @@ func ComputeSignature(secret, id, timestamp string, body []byte) string {
 }
 
 func (s *Sender) postEvent(ctx context.Context, id string, body []byte) (status int, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.options.URL, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.options.GetSettings().URL, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
 	}

@@ -7,7 +7,6 @@ package webhook
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -25,18 +24,24 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
+// Settings may change while a Sender runs.
+type Settings struct {
+	// URL is never quoted, because it may hold a credential. While it is empty, every attempt fails.
+	URL string
+	// MaxAge is how long the controllers together try to deliver an event before they discard it.
+	MaxAge time.Duration
+}
+
 // Options configures a Sender.
 type Options struct {
-	URL    string
-	Secret string
-	// MaxAge is how long the controllers together try to deliver an event before they discard it.
-	MaxAge     time.Duration
-	Store      kv.Store
-	Membership cluster.Membership
-	PeerClient *http.Client
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
-	Transport  http.RoundTripper // Optional.
+	GetSettings func() Settings
+	Secret      string
+	Store       kv.Store
+	Membership  cluster.Membership
+	PeerClient  *http.Client
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+	Transport   http.RoundTripper // Optional.
 }
 
 // Sender delivers events while its server is the controller.
@@ -52,15 +57,8 @@ type Sender struct {
 
 // New returns a sender. Call Run to start it.
 func New(options Options) (*Sender, error) {
-	// The URL is never quoted, because it may hold a credential.
-	if parsed, err := url.Parse(options.URL); err != nil || parsed.Host == "" {
-		return nil, errors.New("webhook option URL must be an absolute URL")
-	}
-	if options.Secret == "" || options.Store == nil || options.Membership == nil || options.PeerClient == nil || options.Logger == nil {
-		return nil, errors.New("webhook options Secret, Store, Membership, PeerClient and Logger are required")
-	}
-	if options.MaxAge <= 0 {
-		return nil, fmt.Errorf("webhook option MaxAge is %v, expected a positive duration", options.MaxAge)
+	if options.GetSettings == nil || options.Secret == "" || options.Store == nil || options.Membership == nil || options.PeerClient == nil || options.Logger == nil {
+		return nil, errors.New("webhook options GetSettings, Secret, Store, Membership, PeerClient and Logger are required")
 	}
 	if options.Transport == nil {
 		findProxy := httpproxy.FromEnvironment().ProxyFunc() // Package etcd disables http.ProxyFromEnvironment.

@@ -73,7 +73,7 @@ func runWithFixture(t *testing.T, statusByID map[string]int, test func(*testing.
 		t.Cleanup(group.Wait)
 		for _, id := range []cluster.ServerID{1, 2} {
 			sender, err := New(Options{
-				URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: f.store.NewClient(),
+				GetSettings: getTestSettings, Secret: testSecret, Store: f.store.NewClient(),
 				Membership: membership{f, id}, Logger: slog.New(slog.DiscardHandler), Transport: f, PeerClient: failingClient,
 			})
 			require.NoError(t, err)
@@ -174,3 +174,5 @@ func TestMaxAgeContinuesAcrossControllers(t *testing.T) {
 		f.requireAfter(3*time.Minute, 0, "a2")
 	})
 }
+
+func getTestSettings() Settings { return Settings{URL: testURL, MaxAge: time.Hour} }

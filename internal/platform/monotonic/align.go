@@ -13,13 +13,20 @@ func getPhase(interval time.Duration) time.Duration {
 	return (time.Duration(time.Now().UnixNano())%interval + interval) % interval
 }
 
-// RepeatAligned is Repeat with the steps at the multiples of interval on the wall clock, as it is at the call.
-func RepeatAligned(ctx context.Context, interval time.Duration, step func()) {
-	if Sleep(ctx, interval-getPhase(interval)) {
+// RepeatAligned is Repeat with the steps at the multiples of an interval on the wall clock, as it is at the call
+// or after a change of the interval.
+func RepeatAligned(ctx context.Context, getInterval func() time.Duration, step func()) {
+	for interval := getInterval(); Sleep(ctx, interval-getPhase(interval)); interval = getInterval() {
+		intervalCtx, cancel := context.WithCancel(ctx)
 		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
 		step()
-		repeatOnTicks(ctx, ticker, step)
+		repeatOnTicks(intervalCtx, ticker, func() {
+			if step(); getInterval() != interval {
+				cancel()
+			}
+		})
+		ticker.Stop()
+		cancel()
 	}
 }
 

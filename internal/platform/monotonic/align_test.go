@@ -17,7 +17,7 @@ func TestAlignedStepsFollowTheWallClock(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*testInterval)
 		defer cancel()
 		var phases []time.Duration
-		RepeatAligned(ctx, testInterval, func() { phases = append(phases, getPhase(testInterval)) })
+		RepeatAligned(ctx, func() time.Duration { return testInterval }, func() { phases = append(phases, getPhase(testInterval)) })
 		require.Equal(t, []time.Duration{0, 0, 0}, phases)
 	})
 }

@@ -22,6 +22,7 @@ const heartbeatBurst = 100
 // runSession serves a control stream until it fails or is closed.
 func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
 	defer s.stream.Close()
+	s.encoderSettings = welcome.Encoder
 	var heartbeat workerproto.Heartbeat
 	timeout := time.AfterFunc(sessionTimeout, s.stream.Close)
 	err := s.stream.Send(welcome)

@@ -131,7 +131,7 @@ func checkAvailability(view *cluster.View) error {
 }
 
 func (d *Dispatcher) buildWelcome(view *cluster.View) *workerproto.Welcome {
-	welcome := &workerproto.Welcome{Self: describeServer(view.GetSelf()), Encoder: d.options.Encoder}
+	welcome := &workerproto.Welcome{Self: describeServer(view.GetSelf()), Encoder: d.options.GetEncoder()}
 	for _, server := range view.ListEligible(view.Self) {
 		welcome.Others = append(welcome.Others, describeServer(server))
 	}

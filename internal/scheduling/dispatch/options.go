@@ -68,6 +68,8 @@ type Options struct {
 
 	// Thumbnails makes the dispatcher ask workers for those.
 	Thumbnails Thumbnails
+	// GetEncoder replaces Encoder, with the same Kind. Workers with other settings reconnect, a few at a time.
+	GetEncoder func() encoder.Settings
 	// GetEfforts returns the efforts that channels may be switched to.
 	GetEfforts func() shedding.Efforts
 	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.
@@ -100,6 +102,9 @@ func (o *Options) applyDefaults() error {
 		o.MaxWorkers = defaultMaxWorkers
 	}
 	o.BufferBytes, o.MaxSpooledBytes = cmp.Or(o.BufferBytes, defaultBufferBytes), cmp.Or(o.MaxSpooledBytes, defaultSpooledBytes)
+	if o.GetEncoder == nil {
+		o.GetEncoder = func() encoder.Settings { return o.Encoder }
+	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -15,13 +16,14 @@ import (
 // session is the control stream of one worker. It has one goroutine, which reads; another exists
 // only while queued messages are being written.
 type session struct {
-	identity      workerproto.Identity
-	joinToken     string
-	unreachable   cluster.ServerID // As in scheduler.Worker.
-	isNew         bool             // The worker has sent workerproto.NewWorkerHeader.
-	stream        *workerproto.Stream
-	signer        *workerproto.Signer
-	forbidsHedges func() bool // Options.ForbidsHedges.
+	identity        workerproto.Identity
+	joinToken       string
+	unreachable     cluster.ServerID // As in scheduler.Worker.
+	isNew           bool             // The worker has sent workerproto.NewWorkerHeader.
+	stream          *workerproto.Stream
+	signer          *workerproto.Signer
+	forbidsHedges   func() bool      // Options.ForbidsHedges.
+	encoderSettings encoder.Settings // As sent in the welcome.
 
 	// Dispatcher.mutex guards these fields.
 	id        scheduler.WorkerID

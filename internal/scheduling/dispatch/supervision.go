@@ -23,6 +23,8 @@ const (
 	verifierTimeout = 2 * timing.Failure
 	// supervisionInterval bounds the time for which a revoked or expired token keeps its sessions.
 	supervisionInterval = timing.Failure / 2
+	// reconnectDivisor bounds the share of the workers that reconnect for new encoder settings in one supervisionInterval.
+	reconnectDivisor = 100
 )
 
 // endReason is the label of sparecast_worker_sessions_ended_total.
@@ -35,6 +37,7 @@ const (
 	endReasonReleased     endReason = "released"
 	endReasonRevoked      endReason = "revoked"
 	endReasonQuarantined  endReason = "quarantined"
+	endReasonReconfigured endReason = "reconfigured"
 )
 
 // superviseSessions ends the sessions that must not continue.
@@ -58,7 +61,7 @@ func (d *Dispatcher) superviseSessions(ctx context.Context) {
 	}
 }
 
-// closeStaleSessions ends silent and quarantined sessions, and returns the join tokens of the others.
+// closeStaleSessions ends silent, quarantined and outdated sessions, and returns the join tokens of the others.
 func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -74,6 +77,7 @@ func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 		}
 	}
 	tokens := make(map[string]struct{})
+	encoderSettings, reconnectCount := d.options.GetEncoder(), 1+len(d.sessions)/reconnectDivisor
 	for _, s := range d.sessions {
 		if now-s.lastHeard > verifierTimeout {
 			s.endAllChecks()
@@ -83,6 +87,9 @@ func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 			d.closeSession(s, endReasonSilent)
 		case d.quarantine.checkWorker(s.identity) != nil:
 			d.closeSession(s, endReasonQuarantined)
+		case s.encoderSettings != encoderSettings && reconnectCount > 0:
+			reconnectCount--
+			d.closeSession(s, endReasonReconfigured)
 		default:
 			tokens[s.joinToken] = struct{}{}
 		}

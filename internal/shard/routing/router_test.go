@@ -44,7 +44,7 @@ func (*testMembership) GetServedTime(int64, time.Duration) time.Duration { retur
 
 func newManager(t *testing.T, membership *testMembership) *shard.Manager {
 	manager, err := shard.NewManager(shard.Options{
-		ShardCount: 2, CommitInterval: time.Second, Settings: timeline.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},
+		ShardCount: 2, GetCommitInterval: func() time.Duration { return time.Second }, Settings: timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return time.Minute }},
 		Store: membership.store, Membership: membership, Now: monotonic.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

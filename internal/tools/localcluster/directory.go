@@ -36,13 +36,15 @@ func (c *Cluster) prepareDirectory() (err error) {
 	t.DrainTimeout = 5 * time.Second
 	t.Secrets = config.SecretFiles{
 		ClusterSecretFile: c.getPath("cluster.secret"), AdminTokenFile: c.getPath("admin.token"), JoinTokenFile: c.getPath("join.token"),
+		WebhookSecretFile: c.getPath("webhook.secret"),
 	}
 	c.JoinTokenFile = t.Secrets.JoinTokenFile
-	var errs [4]error
+	var errs [5]error
 	t.ClusterID, errs[0] = readOrCreateSecret(c.getPath("cluster.id"), "local-"+rand.Text()[:10])
 	_, errs[1] = readOrCreateSecret(t.Secrets.ClusterSecretFile, rand.Text())
 	c.AdminToken, errs[2] = readOrCreateSecret(t.Secrets.AdminTokenFile, registry.NewTokenSecret(registry.RoleAdmin))
 	c.JoinToken, errs[3] = readOrCreateSecret(t.Secrets.JoinTokenFile, registry.NewTokenSecret(registry.RoleJoin))
+	_, errs[4] = readOrCreateSecret(t.Secrets.WebhookSecretFile, rand.Text())
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	}
 	s := &simulation{
 		barrier: newPartition(plan.Seed, 0), Options: options, plan: plan, model: options.Parameters.Model,
-		playlistSettings: timeline.Settings{Ladder: plan.Ladder, ReconnectWindow: time.Minute, Timing: options.Parameters.Playlist},
+		playlistSettings: timeline.Settings{Ladder: plan.Ladder, GetReconnectWindow: func() time.Duration { return time.Minute }, Timing: options.Parameters.Playlist},
 		channelsByID:     map[channel.ID]*simulatedChannel{},
 	}
 	s.costFactors = computeCostFactors(plan.Ladder, s.model.EncodeCosts)

@@ -1,0 +1,88 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"maps"
+)
+
+// DefaultSetting, in an update, restores a key's value in the servers' configuration.
+const DefaultSetting = "default"
+
+// settingsName is the only record of its collection, so one version covers all keys.
+const settingsName = "of the cluster"
+
+// Settings override the servers' configuration. They map its keys to values in the notation of its overrides.
+type Settings map[string]string
+
+func (Settings) getName() string { return settingsName }
+
+// validate leaves the keys to Options.ValidateSettings.
+func (Settings) validate() error { return nil }
+
+// GetSettings returns the mirrored settings and their version. The caller must not change them.
+func (r *Registry) GetSettings() Versioned[Settings] {
+	if record := r.mirror.settings.get(settingsName); record != nil {
+		return Versioned[Settings]{record.Value, record.Version}
+	}
+	return Versioned[Settings]{}
+}
+
+// ReadSettings is GetSettings on the current state.
+func (r *Registry) ReadSettings(ctx context.Context) (Versioned[Settings], error) {
+	return readCurrent(ctx, r, func() (Versioned[Settings], error) { return r.GetSettings(), nil })
+}
+
+func (r *Registry) checkSettings(settings Settings) error {
+	if r.options.ValidateSettings != nil {
+		if err := r.options.ValidateSettings(settings); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		}
+	}
+	return r.checkFormat("a change of the settings")
+}
+
+// UpdateSettings changes the keys of update, and keeps the others.
+func (r *Registry) UpdateSettings(ctx context.Context, update Settings, precondition Precondition) (Versioned[Settings], error) {
+	if err := r.checkSettings(update); err != nil {
+		return Versioned[Settings]{}, err
+	}
+	precondition.RequiresPresence = false // The settings exist before their record.
+	return commitWrite(ctx, r, 1, func(d *draft) (Versioned[Settings], error) {
+		settings := d.copySettings()
+		maps.Copy(settings, update)
+		return d.settings.putValue(d, settings.removeDefaults(), precondition, "")
+	})
+}
+
+func (d *draft) copySettings() Settings {
+	settings := Settings{}
+	if stored := d.settings.getDrafted(d, settingsName); stored != nil {
+		maps.Copy(settings, stored.Value)
+	}
+	return settings
+}
+
+func (s Settings) removeDefaults() Settings {
+	maps.DeleteFunc(s, func(_, value string) bool { return value == DefaultSetting })
+	return s
+}
+
+// planSettingsRestore returns the steps that restore a backup's settings. Like an update, they keep the other keys.
+func (r *Registry) planSettingsRestore(saved Settings) (steps []func(*restoration), _ error) {
+	if len(saved) == 0 {
+		return nil, nil
+	} else if err := r.checkSettings(saved); err != nil {
+		return nil, fmt.Errorf("settings: %w", err)
+	}
+	for key, value := range maps.Clone(saved).removeDefaults() {
+		steps = append(steps, func(s *restoration) {
+			settings := s.copySettings()
+			if existing, exists := settings[key]; s.decideWrite("setting "+key, exists, existing == value) {
+				settings[key] = value
+				_, _ = s.settings.putValue(s.draft, settings, Precondition{}, "") // Only a precondition can fail.
+			}
+		})
+	}
+	return steps, nil
+}
