@@ -119,8 +119,8 @@ func (s *server) buildStorage() (err error) {
 }
 
 var resultFormats = map[string]encoder.Format{
-	encoder.KindFFmpeg:    {SelectInput: ffmpeg.SelectInput, Validate: ffmpeg.Validate, OpenSource: ffmpeg.OpenSource},
-	encoder.KindSynthetic: {SelectInput: synthetic.SelectInput, Validate: synthetic.Validate, Join: synthetic.Join},
+	encoder.KindFFmpeg:    {SelectInput: ffmpeg.SelectInput, Validate: ffmpeg.Validate, OpenSource: ffmpeg.OpenSource, OpenPart: ffmpeg.OpenPart},
+	encoder.KindSynthetic: {SelectInput: synthetic.SelectInput, Validate: synthetic.Validate, Join: synthetic.Join, OpenPart: synthetic.OpenPart},
 }
 
 func (s *server) buildScheduling() (err error) {

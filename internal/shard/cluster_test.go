@@ -186,6 +186,8 @@ func (c *testCluster) AddJob(newJob job.Job) {
 
 func (c *testCluster) CloseJob(job.ID) {}
 
+func (c *testCluster) FeedSegment(job.Feed) {}
+
 func (c *testCluster) RemoveChannel(channel.ID) {}
 
 func (c *testCluster) ReleaseChannel(channel.ID) {}

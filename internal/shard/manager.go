@@ -41,6 +41,8 @@ type Dispatcher interface {
 	SelectJobs(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection
 	AddJob(newJob job.Job)
 	CloseJob(id job.ID)
+	// FeedSegment follows each save of a segment whose renditions have parts, and a takeover. Results go to Manager.AcceptPartResults.
+	FeedSegment(feed job.Feed)
 	// RemoveChannel says that this server expects no more segments of the channel.
 	RemoveChannel(id channel.ID)
 	// ReleaseChannel says that another server will receive the channel's next segment.
@@ -81,9 +83,7 @@ type Options struct {
 	Membership Membership
 	Registry   Registry
 	Dispatcher Dispatcher
-	// PartDispatcher is optional, and turns timeline.Settings.HasPartJobs on.
-	PartDispatcher PartDispatcher
-	Admission      *admission.Controller // If nil, every broadcast is admitted.
+	Admission  *admission.Controller // If nil, every broadcast is admitted.
 	// OnRecord, if set, receives each record that this server has committed. It must not block.
 	OnRecord func(record *timeline.Record, confirmedAt time.Duration)
 	// Now reads the monotonic clock that Membership and Dispatcher use.
@@ -121,7 +121,7 @@ func NewManager(options Options) (*Manager, error) {
 	if err := options.Settings.Ladder.Validate(); err != nil {
 		return nil, err
 	}
-	options.Settings.GetDate, options.Settings.HasPartJobs = time.Now, options.PartDispatcher != nil
+	options.Settings.GetDate = time.Now
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], MaxCount), directory: newDirectory(options.ShardCount)}
 	m.claims = make([]atomic.Pointer[<-chan struct{}], MaxCount)
 	m.failures = make([]atomic.Pointer[failure], MaxCount)

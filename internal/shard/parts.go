@@ -11,44 +11,39 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-// PartDispatcher runs the jobs of the segments whose renditions have parts. Its methods are called with a shard locked.
-type PartDispatcher interface {
-	// FeedSegment follows each save of a segment's parts, and a takeover. Results go to Manager.AcceptPartResult.
-	FeedSegment(feed job.Feed)
-	// CloseFeed ends one rendition's job, which may never have existed. Dispatcher.RemoveChannel and ReleaseChannel end all of a channel.
-	CloseFeed(id job.ID)
-}
-
 // feedJobs follows the application of a record.
 func (m *Manager) feedJobs(s *shard, record *timeline.Record) {
-	switch {
-	case m.options.PartDispatcher == nil:
-	case record.Kind == timeline.KindEntry:
-		m.options.PartDispatcher.CloseFeed(record.GetJobID())
-	case record.Kind == timeline.KindPart || record.Kind == timeline.KindSource:
+	if record.Kind == timeline.KindPart || record.Kind == timeline.KindSource {
 		if feed, exists := s.channels[record.Channel].log.GetFeed(record.Sequence); exists {
-			m.options.PartDispatcher.FeedSegment(feed)
+			m.options.Dispatcher.FeedSegment(feed)
 		}
 	}
 }
 
 // resumeFeeds follows the recovery of a channel.
 func (m *Manager) resumeFeeds(state *channelState) {
-	if m.options.PartDispatcher != nil {
-		for _, feed := range state.log.ListFeeds() {
-			m.options.PartDispatcher.FeedSegment(feed)
-		}
+	for _, feed := range state.log.ListFeeds() {
+		m.options.Dispatcher.FeedSegment(feed)
 	}
 }
 
-// AcceptPartResult offers the parts that an attempt has stored so far. It does not wait for their commit.
-func (m *Manager) AcceptPartResult(result job.PartResult) error {
-	return m.useJobChannel(result.ID, func(s *shard, state *channelState) error {
-		if result.Object.Revision < s.head.floor {
-			return fmt.Errorf("%w: %w", job.ErrClosed, timeline.ErrStaleObject)
+// AcceptPartResults offers the parts that an attempt has stored so far of some renditions of one segment, and returns
+// the renditions whose further parts would be refused. It does not wait for the commit.
+func (m *Manager) AcceptPartResults(results []job.PartResult) (closed job.RenditionSet, err error) {
+	for _, result := range results {
+		err := m.useJobChannel(result.ID, func(s *shard, state *channelState) error {
+			if result.Object.Revision < s.head.floor {
+				return fmt.Errorf("%w: %w", job.ErrClosed, timeline.ErrStaleObject)
+			}
+			return state.log.AcceptPartResult(result)
+		})
+		if errors.Is(err, job.ErrClosed) {
+			closed |= job.NewRenditionSet(result.ID.Rendition)
+		} else if err != nil {
+			return 0, err
 		}
-		return state.log.AcceptPartResult(result)
-	})
+	}
+	return closed, nil
 }
 
 // PartQuery selects a part.

@@ -15,16 +15,19 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-type feedQueue chan job.Feed
+type feedRecorder struct {
+	Dispatcher
+	feeds chan job.Feed
+}
 
-func (q feedQueue) FeedSegment(feed job.Feed) { q <- feed }
-
-func (feedQueue) CloseFeed(job.ID) {}
+func (r feedRecorder) FeedSegment(feed job.Feed) { r.feeds <- feed }
 
 func TestSuccessorResumesTheFeedOfAnOpenSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		feeds := make(feedQueue, 16)
-		c := startTestCluster(t, 1, func(added job.Job) { t.Errorf("job %v is for a whole segment", added.ID) }, func(o *Options) { o.PartDispatcher = feeds })
+		feeds := make(chan job.Feed, 16)
+		c := startTestCluster(t, 1, func(added job.Job) { t.Errorf("job %v is for a whole segment", added.ID) }, func(o *Options) {
+			o.Dispatcher = feedRecorder{Dispatcher: o.Dispatcher, feeds: feeds}
+		})
 		saveParts := func(index int64, partCount int) {
 			source := c.newSource(1, index)
 			source.Parts, source.IsOpen = slices.Repeat([]media.Part{{Duration: time.Second / 2, Size: 125}}, partCount), partCount < 8
@@ -35,7 +38,10 @@ func TestSuccessorResumesTheFeedOfAnOpenSegment(t *testing.T) {
 			for rendition := range feed.Outputs {
 				result := job.PartResult{ID: job.ID{Channel: 1, Sequence: feed.Sequence, Rendition: rendition}, Object: c.newRef(1, 7), Sizes: slices.Repeat([]int{10}, len(feed.Parts))}
 				result.Object.Size = 10 * len(feed.Parts)
-				require.True(t, c.tryServers(t.Context(), func(_ context.Context, s *testServer) bool { return s.AcceptPartResult(result) == nil }))
+				require.True(t, c.tryServers(t.Context(), func(_ context.Context, s *testServer) bool {
+					closed, err := s.AcceptPartResults([]job.PartResult{result})
+					return err == nil && closed == 0
+				}))
 			}
 		}
 		saveParts(0, 8)

@@ -14,10 +14,12 @@ func (w *Worker) runCheck(ctx context.Context, a *attempt, jobEncoder encoder.En
 	inputs, err := w.prepareAttempt(ctx, a)
 	if verifier, canVerify := jobEncoder.(encoder.Verifier); err == nil && canVerify {
 		sourceIndex := len(a.grant.Preroll)
-		err = verifier.Verify(ctx, encoder.Sample{
+		sample := encoder.Sample{
 			Description: a.grant.Describe(0), Seed: seed, IsOwnResult: isOwnResult,
 			Preroll: inputs[:sourceIndex], Source: inputs[sourceIndex], Result: inputs[sourceIndex+1],
-		})
+		}
+		a.grant.Parts.NarrowSample(&sample)
+		err = verifier.Verify(ctx, sample)
 	} else if err == nil {
 		err = errors.ErrUnsupported
 	}

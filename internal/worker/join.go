@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 const (
@@ -132,7 +133,7 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 	}
 
 	version, err := strconv.ParseUint(response.Header.Get(workerproto.ProtocolHeader), 10, 8)
-	stream := workerproto.NewStream(connection, byte(version), workerproto.MaxUpdateSize)
+	stream := workerproto.NewStream(connection, byte(version), workerproto.MaxPartMessageSize)
 	defer context.AfterFunc(ctx, stream.Close)()
 	var welcome workerproto.Welcome
 	if err == nil {
@@ -147,7 +148,7 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 		endpoint:    endpoint{url: target.url, name: welcome.Self.Name},
 		probeServer: func(ctx context.Context, server endpoint) error { return w.probeServer(ctx, server, probeLimit) },
 	}
-	return &session{worker: w, stream: stream, route: joined}, &welcome, nil
+	return &session{worker: w, stream: stream, route: joined, partStreams: map[job.StreamID]*partStream{}}, &welcome, nil
 }
 
 func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) error {

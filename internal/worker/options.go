@@ -42,6 +42,7 @@ type Options struct {
 	OnAssignment func(Assignment)
 	OnFetch      func(time.Duration) // Receives the time that an attempt needed to download its inputs.
 	OnUpload     func(Upload)
+	OnPartUpload func(PartUpload)
 	// OnRefusal is called each time that the cluster refuses the worker as quarantined, or its pool as disabled.
 	OnRefusal func()
 	// OnServerURL receives, after each join, every URL that a failover may need. It must not block.

@@ -10,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 // A server's silence is counted in heartbeat ticks rather than in time, so that a pause of the
@@ -30,10 +31,12 @@ type session struct {
 	route       *route
 	silentTicks atomic.Int32 // Since the last message from the server.
 	needsReply  atomic.Bool  // Set until the next heartbeat.
+	// partStreams belongs to the goroutine that receives.
+	partStreams map[job.StreamID]*partStream
 }
 
 // run serves the stream until it fails, or until the server moves the worker, which is no error.
-// Attempts run under ctx and outlive the session.
+// Attempts run under ctx and outlive the session, unlike streams.
 func (s *session) run(ctx context.Context) error {
 	s.route.ctx, s.route.abandon = context.WithCancelCause(context.Background())
 	s.route.requestReply = func() {
@@ -51,7 +54,7 @@ func (s *session) run(ctx context.Context) error {
 		defer cancel()
 		s.sendHeartbeats(sessionCtx)
 	}()
-	err := s.receiveUpdates(ctx)
+	err := s.receiveUpdates(ctx, sessionCtx)
 	cancel()
 	<-sendingDone
 	if err != nil {
@@ -65,7 +68,7 @@ func (s *session) run(ctx context.Context) error {
 	return cause
 }
 
-func (s *session) receiveUpdates(ctx context.Context) error {
+func (s *session) receiveUpdates(ctx, sessionCtx context.Context) error {
 	w := s.worker
 	for {
 		var update workerproto.Update
@@ -73,6 +76,12 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 			return err
 		}
 		s.silentTicks.Store(0)
+		if update.Stream.ID != 0 {
+			if err := s.applyStreamInput(sessionCtx, &update.Stream); err != nil {
+				return err
+			}
+			continue
+		}
 		s.route.forbidsHedges.Store(update.ForbidsHedges)
 		s.route.heardAt.Store(int64(monotonic.Now()))
 		for _, bundle := range update.Cancellations {

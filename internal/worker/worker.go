@@ -44,8 +44,9 @@ type Worker struct {
 	mutex        sync.Mutex // Guards the fields below, and the mutable fields of each attempt.
 	slots        int
 	attempts     []*attempt // In order of assignment; a final one stays until it has been reported.
-	stopDeadline time.Time  // The end of the grace period; zero before a preemption notice.
-	route        *route     // Nil between sessions.
+	streamCount  int
+	stopDeadline time.Time // The end of the grace period; zero before a preemption notice.
+	route        *route    // Nil between sessions.
 	routeReady   chan struct{}
 	totals       Totals
 	// encoderFailure is the error of an encoder whose own pictures have turned wrong.
@@ -147,7 +148,7 @@ func (w *Worker) GetServer() string {
 
 // stopIfIdle ends Run once a worker under notice has nothing to do or report. The caller holds the mutex.
 func (w *Worker) stopIfIdle() {
-	if !w.stopDeadline.IsZero() && len(w.attempts) == 0 {
+	if !w.stopDeadline.IsZero() && len(w.attempts)+w.streamCount == 0 {
 		notify.Send(w.stopDue)
 	}
 }

@@ -72,7 +72,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	receipt := Receipt{Sequence: sequence, IsAhead: isAhead, AcceptsParts: c.acceptsParts(&source)}
 	if !receipt.AcceptsParts {
 		record.Parts = nil
-	} else if len(record.Parts) > 0 && c.findSession(&source).HasVariantParts {
+	} else if len(record.Parts) > 0 && (c.open == nil || c.open.variants != nil) {
 		record.variants = new(variantParts)
 	}
 	if source.IsOpen {
@@ -99,6 +99,9 @@ func (c *Channel) newSourceRecord(record *sourceRecord, now time.Duration, selec
 func (c *Channel) selectOutputs(record *sourceRecord, selectJobs SelectFunc) {
 	if outputs := c.fitLadder(record.Broadcast, &record.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs, record.variants != nil)
+		if selection.NeedsWholeSegments {
+			record.variants = nil
+		}
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		c.extendTiming(record, selection.Extension)
 		record.effort, record.isProtected = selection.Effort, selection.IsProtected

@@ -40,9 +40,6 @@ type Settings struct {
 	Timing Timing
 	// GetDate reads the wall clock for EXT-X-PROGRAM-DATE-TIME, and for nothing else. If it is nil, segments have no date.
 	GetDate func() time.Time
-	// HasPartJobs gives the renditions of new broadcasts with channel.LatencyLow parts, and so the variants of the multivariant
-	// playlist. It is off because no dispatcher runs a job.Feed yet, so all would be gaps; see journal/parts.md.
-	HasPartJobs bool
 	// Format says which fields a commit stores. A record must leave the others zero, or a successor would replay a different log.
 	Format *wire.Format
 }

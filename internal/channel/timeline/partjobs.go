@@ -15,7 +15,8 @@ func (c *Channel) GetFeed(sequence int64) (feed job.Feed, exists bool) {
 	}
 	return job.Feed{
 		SegmentID: job.SegmentID{Channel: c.id, Sequence: sequence}, Source: source.Object, Info: source.Info, Parts: source.Parts, IsComplete: isComplete,
-		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, NextIndex: source.variants.getCount(), Deadlines: slices.Clone(source.variants.deadlines),
+		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, IsBroadcastStart: source.Index == 0,
+		NextIndex: source.variants.getCount(), Deadlines: slices.Clone(source.variants.deadlines),
 	}, true
 }
 

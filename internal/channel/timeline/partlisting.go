@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// PartHoldBack is how far behind the last part players stay. It covers PartResultTimeout or the takeover of a
+	// PartHoldBack is how far behind the last part players stay. It covers job.PartResultTimeout or the takeover of a
 	// failed server's shards, and a player's reload and download.
 	PartHoldBack = 4 * time.Second
-	// PartResultTimeout is the time from a part's save to the deadline of its results.
-	PartResultTimeout = 1500 * time.Millisecond
 	// partListingDuration is how far from its end a playlist lists parts.
 	partListingDuration = 3 * media.TargetDuration
 	// maxPartLead is the Advance Part Limit of HLS.

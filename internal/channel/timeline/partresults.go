@@ -11,14 +11,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-// With Settings.HasPartJobs, the renditions of a segment with parts are decided part by part. One KindVariantPart commits
+// Unless the workers cannot stream, the renditions of a segment with parts are decided part by part. One KindVariantPart commits
 // a part in every variant, so all advance together. It has a supplier for each rendition: the rendition itself if its
 // result came by the part's deadline, or else a fallback. An attempt that has missed a part is closed, because its later
 // pictures refer to that one. So a gap lasts to the end of the GOP, unless a new attempt resumes with an IDR picture.
 // The segment's entries are committed with its last part, and consist of the same bytes.
 
 // maxAttemptCount bounds the attempts of one rendition whose results wait for their parts.
-const maxAttemptCount = 4
+const maxAttemptCount = media.MaxPartCount
 
 // variantParts is the state of a segment whose renditions have parts.
 type variantParts struct {
@@ -82,13 +82,25 @@ func (v *variantParts) getCount() int { return len(v.renditions[0].suppliers) }
 // addDeadlines dates the source's new parts. Parts that were saved together are due at 4/3 of real time, so that a
 // worker can encode them in turn.
 func (v *variantParts) addDeadlines(parts []media.Part, savedAt time.Duration) {
+	if count := len(v.deadlines); count > 0 { // The encoders can now finish the part that was the newest.
+		held := &v.deadlines[count-1]
+		*held = min(max(*held, savedAt+job.LookaheadTimeout), *held+job.MaxSourceStall)
+	}
 	for index := len(v.deadlines); index < len(parts); index++ {
-		deadline := savedAt + PartResultTimeout
+		deadline := savedAt + job.PartResultTimeout
 		if index > 0 {
 			deadline = max(deadline, v.deadlines[index-1]+parts[index].Duration*3/4)
 		}
 		v.deadlines = append(v.deadlines, deadline)
 	}
+}
+
+// getPartDeadline returns the deadline of a part of the segment at sequence. An encoder holds back the newest part of an open one.
+func (c *Channel) getPartDeadline(source *sourceRecord, sequence int64, index int) time.Duration {
+	if sequence == c.GetNextSequence() && index == len(source.Parts)-1 {
+		return source.variants.deadlines[index] + job.MaxSourceStall
+	}
+	return source.variants.deadlines[index]
 }
 
 // findOpenRun returns the run that has supplied the last committed part, or nil.
@@ -124,13 +136,13 @@ func (r *renditionParts) findResult(rendition int) (decision partDecision, isFou
 	return decision, isFound
 }
 
-// decideNextPart returns nil while a rendition's result can still come. One that is in a gap delays no other.
-func (v *variantParts) decideNextPart(source *sourceRecord, isOverdue bool) []partDecision {
+// decideNextPart returns nil while a rendition's result can still come. Also in a gap, a new attempt may bring it.
+func (v *variantParts) decideNextPart(source *sourceRecord, isOverdue func(grace time.Duration) bool) []partDecision {
 	index, decisions := v.getCount(), make([]partDecision, len(v.renditions))
 	hasResult := make([]bool, len(v.renditions))
 	for rendition := range source.selectedCount {
-		r := &v.renditions[rendition]
-		if decisions[rendition], hasResult[rendition] = r.findResult(rendition); !hasResult[rendition] && !isOverdue && (index == 0 || r.findOpenRun() != nil) {
+		decisions[rendition], hasResult[rendition] = v.renditions[rendition].findResult(rendition)
+		if !hasResult[rendition] && (!isOverdue(0) || rendition == 0 && !isOverdue(job.LowestPartGrace)) {
 			return nil
 		}
 	}
@@ -194,7 +206,9 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 	}
 	draft := *source.variants
 	for index := draft.getCount(); index < len(source.Parts); index++ {
-		decisions := draft.decideNextPart(source, c.hasReached(draft.deadlines[index], now))
+		decisions := draft.decideNextPart(source, func(grace time.Duration) bool {
+			return c.hasReached(c.getPartDeadline(source, sequence, index)+grace, now)
+		})
 		if decisions == nil {
 			return records
 		}

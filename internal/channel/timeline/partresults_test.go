@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -22,7 +23,7 @@ const resultPartSize = 100
 
 func newOwnerWithPartJobs(t *testing.T) *owner {
 	o := newOwner(t)
-	o.settings.HasPartJobs = true
+	o.canStream = true
 	o.openStream("a", channel.LatencyLow)
 	return o
 }
@@ -85,10 +86,10 @@ func TestVariantsAdvanceTogetherAtTheLastResultOrTheDeadline(t *testing.T) {
 
 	o.save(o.newPartSource("a", 1, 1), 3)
 	feed, _ := o.GetFeed(1)
-	require.Equal(t, []any{3, false, []time.Duration{o.now + PartResultTimeout}}, []any{len(feed.Outputs), feed.IsComplete, feed.Deadlines})
+	require.Equal(t, []any{3, false, []time.Duration{o.now + job.PartResultTimeout}}, []any{len(feed.Outputs), feed.IsComplete, feed.Deadlines})
 	require.Equal(t, PartPosition{Sequence: 1, Index: 1}, o.GetPartPlaylist(SourceIndex, 0).GetNextPart(), "the source's own playlist does not wait")
 	require.NoError(t, o.offerParts(1, 0, 0, 1))
-	o.advance(PartResultTimeout - commitInterval)
+	o.advance(job.PartResultTimeout + job.MaxSourceStall - commitInterval) // The encoders hold back the newest part.
 	o.requireVariantsAt(PartPosition{Sequence: 1})
 	o.advance(commitInterval)
 	o.requireVariantsAt(PartPosition{Sequence: 1, Index: 1})
@@ -98,7 +99,9 @@ func TestVariantsAdvanceTogetherAtTheLastResultOrTheDeadline(t *testing.T) {
 	o.save(o.newPartSource("a", 1, 8), 1)
 	require.ErrorIs(t, o.offerParts(1, 1, 0, 8), job.ErrClosed, "its pictures refer to a part that is a gap")
 	require.NoError(t, o.offerParts(1, 0, 0, 8))
-	o.advance(commitInterval)
+	o.advance(job.PartResultTimeout - commitInterval)
+	o.requireVariantsAt(PartPosition{Sequence: 1, Index: 1}) // A new attempt may still bring the other renditions.
+	o.advance(media.TargetDuration)
 	o.requireVariantsAt(PartPosition{Sequence: 2})
 	require.Equal(t, "ok deadline>160p30 deadline>160p30 shed>160p30", o.summarize(1), "the first part has decided on the jobs")
 }
@@ -230,7 +233,7 @@ func requireStableParts(t *testing.T, c *Channel, rendition int, pieces map[stri
 func TestPartsAddLittleToTheLog(t *testing.T) {
 	measureSizes := func(mode channel.LatencyMode, hasPartJobs bool) (logSize, snapshotSize int) {
 		o := newOwner(t)
-		o.settings.HasPartJobs, o.revision = hasPartJobs, 1<<30
+		o.canStream, o.revision = hasPartJobs, 1<<30
 		o.openStream("rtmp-abcdefghijklmnopqrstuvwxyz", mode)
 		o.onRecord = func(record *Record) { logSize += len(wire.Append(nil, wire.LatestVersion, record)) - 1 }
 		completeRef := func(ref *object.Ref) {

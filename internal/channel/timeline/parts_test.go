@@ -48,7 +48,9 @@ func newOwnerWithOpenSegment(t *testing.T) *owner {
 func (o *owner) advanceAndSeal(duration time.Duration) {
 	for end := o.now + duration; o.now < end; o.advance(commitInterval) {
 		if o.IsSealing() {
-			o.commit([]Record{o.ProposeSeal(o.now, func([]media.Output, bool) job.Selection { return job.Selection{Count: 4} })})
+			o.commit([]Record{o.ProposeSeal(o.now, func([]media.Output, bool) job.Selection {
+				return job.Selection{Count: 4, NeedsWholeSegments: !o.canStream}
+			})})
 		}
 	}
 }

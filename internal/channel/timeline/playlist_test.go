@@ -31,6 +31,7 @@ type owner struct {
 	revision      int64
 	commitLatency time.Duration // The test advances the clock by it.
 	onRecord      func(*Record)
+	canStream     bool // As the workers do.
 }
 
 func newOwner(t require.TestingT) *owner {
@@ -72,7 +73,9 @@ func (o *owner) newSource(broadcast string, index int64) Source {
 }
 
 func (o *owner) upload(source Source, selectedCount int) (Receipt, error) {
-	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output, bool) job.Selection { return job.Selection{Count: selectedCount} })
+	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output, bool) job.Selection {
+		return job.Selection{Count: selectedCount, NeedsWholeSegments: !o.canStream}
+	})
 	o.commit(records)
 	return receipt, err
 }

@@ -39,8 +39,6 @@ type Session struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// LatencyMode also applies to the whole broadcast. The zero value is channel.LatencyStandard.
 	LatencyMode channel.LatencyMode `json:"latency_mode,omitempty"`
-	// HasVariantParts is set if the renditions of its segments with parts have them too.
-	HasVariantParts bool `json:"variant_parts,omitempty"`
 }
 
 // session adds what this owner has heard about the publisher, which is not stored.
@@ -176,7 +174,7 @@ func (c *Channel) proposeImplicitSession(source *Source) []Record {
 }
 
 func (c *Channel) newOpenRecord(opened Session) Record {
-	opened.Ladder, opened.HasVariantParts = c.settings.Ladder, c.settings.HasPartJobs && opened.LatencyMode == channel.LatencyLow
+	opened.Ladder = c.settings.Ladder
 	return Record{Kind: KindOpenSession, Channel: c.id, session: &opened}
 }
 

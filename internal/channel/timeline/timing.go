@@ -138,10 +138,15 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 			jobs = append(jobs, c.GetJobs(s.sequence)...)
 		}
 	}
-	// Viewers have used some of their buffer in the failover, so the attempts get time only to repeat their results.
+	// New attempts resume the parts. Viewers have used some of their buffer in a failover, which shortens their time.
+	savedAt := now
+	if isFailover {
+		savedAt -= job.PartResultTimeout * 2 / 3
+	}
 	for sequence := c.firstSequence; sequence <= c.GetNextSequence(); sequence++ {
 		if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
-			source.variants.deadlines = slices.Repeat([]time.Duration{now + PartResultTimeout/3}, len(source.Parts))
+			source.variants.deadlines = slices.Repeat([]time.Duration{savedAt}, source.variants.getCount())
+			source.variants.addDeadlines(source.Parts, savedAt)
 		}
 	}
 	return jobs

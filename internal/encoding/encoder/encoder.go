@@ -126,6 +126,7 @@ type Format struct {
 	// One of these is set. With Join, the result of a whole segment is published as it is.
 	Join       Joiner
 	OpenSource SourceOpener
+	OpenPart   PartOpener
 }
 
 // ValidateParts checks the arguments of a Joiner. readSlice returns the slice that a part names.

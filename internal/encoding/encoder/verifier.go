@@ -17,6 +17,8 @@ type Sample struct {
 	Preroll [][]byte
 	Source  []byte // As Request.Source for the slice.
 	Result  []byte // The whole segment. It has passed the kind's Validator.
+	// PartSizes divides Source if Result consists of the parts that a PartMuxer has made of it.
+	PartSizes []int
 	// Seed selects the compared frames. The worker that made the result cannot predict it.
 	Seed uint64
 	// IsOwnResult says that the verifier itself is the accused worker.

@@ -21,6 +21,9 @@ func GenerateWrong(description encoder.Description, salt uint64) []byte {
 
 // Verify compares the padding of the sample's slice, without spending the encoder's computation.
 func Verify(sample encoder.Sample) error {
+	if len(sample.PartSizes) > 0 {
+		return verifyParts(sample)
+	}
 	start, end := findPaddingRange(sample.Description, sample.Info.FindFrames(sample.Slice))
 	if len(sample.Result) != computeSize(sample.Description) {
 		return fmt.Errorf("result has %d bytes, expected %d", len(sample.Result), computeSize(sample.Description))

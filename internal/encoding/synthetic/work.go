@@ -27,12 +27,17 @@ func CountWork(info media.SegmentInfo, outputs []media.Output, slice media.Slice
 // ModelWorkPerThread returns the work after which a timer that stands in for an encoder expires:
 // CountWork divided among the threads, with the overheads of a real encoder.
 func ModelWorkPerThread(request encoder.Request, decodeCost float64) int64 {
-	work := CountWork(request.Info, request.Outputs, request.Slice, decodeCost)
-	if request.Threads > 1 {
-		work = int64(float64(work) * (1 + threadOverhead) / float64(request.Threads))
-	}
+	work := DivideWork(CountWork(request.Info, request.Outputs, request.Slice, decodeCost), request.Threads)
 	if !request.Slice.IsWhole() {
 		work += sliceStartWork
 	}
 	return work
+}
+
+// DivideWork returns the work of each of threadCount threads, with the overhead of a real encoder.
+func DivideWork(work int64, threadCount int) int64 {
+	if threadCount <= 1 {
+		return work
+	}
+	return int64(float64(work) * (1 + threadOverhead) / float64(threadCount))
 }

@@ -46,6 +46,8 @@ type Grant struct {
 	// Result is set for a check, which compares Bundle.Slice of this published segment with the source.
 	// Its Bundle has no channel, and its Sequence is the encoder.Sample.Seed; see GetSeed.
 	Result object.Ref
+	// Parts is set if Result is chained. Only a worker of StreamVersion can read such a grant.
+	Parts CheckedParts `json:",omitzero"`
 }
 
 // IsCheck reports whether the grant asks for a verdict instead of results.
@@ -77,7 +79,9 @@ func (g *Grant) CodeFields(c *wire.Codec) {
 	g.codeHolderName(c)
 	wire.Fixed(c, &g.Holder.Instance)
 	if g.IsCheck() {
-		g.Result.CodeFields(c)
+		if g.Result.CodeFields(c); g.Result.IsChained() {
+			g.Parts.CodeFields(c)
+		}
 	}
 }
 

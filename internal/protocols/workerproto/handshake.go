@@ -63,7 +63,7 @@ const (
 type VersionRange struct{ Min, Max byte }
 
 // SupportedVersions are the protocol versions of this build.
-var SupportedVersions = VersionRange{Min: 2, Max: 4}
+var SupportedVersions = VersionRange{Min: 2, Max: StreamVersion}
 
 func (r VersionRange) String() string { return fmt.Sprintf("%d-%d", r.Min, r.Max) }
 

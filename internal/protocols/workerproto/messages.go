@@ -44,10 +44,17 @@ type Update struct {
 	ForbidsHedges bool
 	// Thumbnails, from version 4 on, are the bundles among Assignments whose encodes should also yield one; see ThumbnailPath.
 	Thumbnails []job.Bundle
+	// Stream, from StreamVersion on and if it has an ID, replaces all other fields.
+	Stream StreamInput
 }
 
 // CodeFields implements wire.Message.
 func (u *Update) CodeFields(c *wire.Codec) {
+	if c.Version() >= StreamVersion {
+		if u.Stream.CodeFields(c); u.Stream.ID != 0 {
+			return
+		}
+	}
 	wire.Slice(c, &u.Cancellations, (*job.Bundle).CodeFields)
 	wire.Slice(c, &u.Assignments, func(capability *string, c *wire.Codec) { wire.Bytes(c, capability) })
 	u.MoveTo.CodeFields(c)
@@ -112,10 +119,17 @@ type Heartbeat struct {
 	// RequestsReply asks for an Update, by which the worker detects a silent server.
 	RequestsReply bool
 	Attempts      []Attempt
+	// Stream, from StreamVersion on and if it has an ID, replaces all other fields.
+	Stream StreamOutput
 }
 
 // CodeFields implements wire.Message.
 func (h *Heartbeat) CodeFields(c *wire.Codec) {
+	if c.Version() >= StreamVersion {
+		if h.Stream.CodeFields(c); h.Stream.ID != 0 {
+			return
+		}
+	}
 	wire.Int(c, &h.Slots)
 	wire.Int(c, &h.GracePeriod)
 	wire.Bool(c, &h.RequestsReply)

@@ -228,7 +228,7 @@ func TestMalformedHeartbeatQuarantinesWorker(t *testing.T) {
 	//nolint:bodyclose // Dial closes the body.
 	connection, _, err := websocket.Dial(t.Context(), server.identity.PublicURL+workerproto.SessionPath, &websocket.DialOptions{HTTPHeader: buildJoinHeader("one", "2-2")})
 	require.NoError(t, err)
-	stream := workerproto.NewStream(connection, 2, workerproto.MaxUpdateSize)
+	stream := workerproto.NewStream(connection, 2, workerproto.MaxPartMessageSize)
 	defer stream.Close()
 	require.NoError(t, stream.Receive(&workerproto.Welcome{}))
 	require.NoError(t, stream.Send(&workerproto.Heartbeat{Slots: 1}))

@@ -186,6 +186,10 @@ func (c *testCluster) AcceptResult(_ context.Context, result job.Result) error {
 	return err
 }
 
+func (c *testCluster) AcceptPartResults(context.Context, []job.PartResult) (job.RenditionSet, error) {
+	return 0, nil
+}
+
 func (c *testCluster) RejectInput(_ context.Context, id job.ID) error {
 	return c.decideJob(id, func() { c.rejectedInputs = append(c.rejectedInputs, id) })
 }

@@ -18,7 +18,8 @@ import (
 const delegateMethod = peer.Method[delegateRequest, struct{}]("/peer/v1/dispatch/jobs")
 
 type delegateRequest struct {
-	Jobs []job.Job `json:"jobs"`
+	Jobs  []job.Job  `json:"jobs"`
+	Feeds []job.Feed `json:"feeds,omitempty"`
 	// SentAt is on the same clock as the deadlines, which is the sender's.
 	SentAt time.Duration `json:"sent_at"`
 }
@@ -45,6 +46,7 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 		d.scheduler.AddDelegatedJob(now, delegated)
 		d.recordLatestJob(delegated)
 	}
+	d.addDelegatedFeeds(request.Feeds, now-request.SentAt)
 	return struct{}{}, nil
 }
 
@@ -79,13 +81,14 @@ func (d *Dispatcher) takeDelegation() (target cluster.Server, request *delegateR
 	now, target := monotonic.Now(), d.findDelegate(view)
 	if previous := d.delegation.target; target.ID != previous.ID || target.StartRevision != previous.StartRevision {
 		d.scheduler.RecallJobs(now)
+		d.recallFeeds()
 		d.delegation = delegation{target: target}
 	}
 	if target.ID == 0 || now < d.delegation.retryAt {
 		return target, nil
 	}
-	if jobs := d.scheduler.DelegateJobs(now); len(jobs) > 0 {
-		request = &delegateRequest{Jobs: jobs, SentAt: now}
+	if jobs, feeds := d.scheduler.DelegateJobs(now), d.takeDueFeeds(); len(jobs)+len(feeds) > 0 {
+		request = &delegateRequest{Jobs: jobs, Feeds: feeds, SentAt: now}
 	}
 	return target, request
 }
@@ -103,5 +106,6 @@ func (d *Dispatcher) sendDelegation(ctx context.Context, target cluster.Server, 
 	if now := monotonic.Now(); target.ID == d.delegation.target.ID { // Otherwise the change has recalled the jobs.
 		d.delegation.retryAt = now + timing.Poll
 		d.scheduler.RecallJobs(now)
+		d.recallFeeds()
 	}
 }

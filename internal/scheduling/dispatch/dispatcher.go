@@ -49,6 +49,10 @@ type Dispatcher struct {
 	held               heldSlices
 	verification       *verification.Policy
 	dueChecks          []dueCheck
+	feeds              map[job.SegmentID]*feed
+	dueFeeds           []*feed
+	runs               map[job.StreamID]*streamRun
+	dueRuns            []*streamRun
 	dueTrials          []*session
 	trialJobs          trialJobs
 	sessions           map[scheduler.WorkerID]*session
@@ -93,6 +97,8 @@ func New(options Options) (*Dispatcher, error) {
 		verification:       verification.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		sessions:           make(map[scheduler.WorkerID]*session),
 		sessionsByIdentity: make(map[workerproto.Identity]*session),
+		feeds:              make(map[job.SegmentID]*feed),
+		runs:               make(map[job.StreamID]*streamRun),
 		transferCounts:     make(map[transferKey]int),
 		trialJobs:          trialJobs{latest: make(map[channel.ID]job.Job)},
 		quarantine:         quarantine{endTimes: make(map[WorkerName]time.Duration)},
@@ -129,8 +135,13 @@ func (d *Dispatcher) Run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			d.poller.Poll() // Heartbeats have no effect between ticks, so they need no wake-ups of their own.
-			for _, id := range d.runScheduler() {
+			rejected, runs := d.runScheduler()
+			for _, id := range rejected {
 				routines.Go(func() { d.rejectInput(ctx, id) })
+			}
+			for _, run := range runs {
+				routines.Go(func() { d.runFeeder(ctx, run) })
+				routines.Go(func() { d.runPublisher(ctx, run) })
 			}
 			checks, trials := d.takeDueChecks()
 			for _, s := range trials {
@@ -190,11 +201,16 @@ func (d *Dispatcher) CloseJob(id job.ID) {
 	})
 }
 
-// runScheduler advances the scheduler and returns the jobs whose input it has rejected.
-func (d *Dispatcher) runScheduler() (rejected []job.ID) {
+// runScheduler advances the scheduler and returns the jobs whose input it has rejected, and the streams to start.
+func (d *Dispatcher) runScheduler() (rejected []job.ID, runs []*streamRun) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
+	if d.delegation.target.ID == 0 {
+		for _, update := range d.takeDueFeeds() {
+			d.scheduler.FeedSegment(now, update)
+		}
+	}
 	d.scheduler.Tick(now)
 	actions := d.scheduler.TakeActions(now)
 	for _, action := range actions {
@@ -202,6 +218,8 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 		switch {
 		case action.Kind == scheduler.ActionRejectInput:
 			rejected = append(rejected, action.Jobs[0].ID)
+		case action.Stream.ID != 0:
+			d.applyStreamAction(&action)
 		case s == nil:
 		case action.Kind == scheduler.ActionAssign:
 			d.requestThumbnail(s, action)
@@ -220,7 +238,8 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 			s.startFlush()
 		}
 	}
-	return rejected
+	runs, d.dueRuns = d.dueRuns, nil
+	return rejected, runs
 }
 
 // findWorker returns the ID of a worker that is attached, or 0. The caller holds the mutex.

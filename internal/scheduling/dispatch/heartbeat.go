@@ -36,12 +36,16 @@ func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
 	limiter := rate.NewLimiter(rate.Every(workerproto.MinHeartbeatInterval/2), heartbeatBurst)
 	for err == nil {
 		received := heartbeat
-		d.mutex.runOrPost(func() { d.recordHeartbeat(s, &received) })
+		if received.Stream.ID != 0 {
+			d.mutex.runOrPost(func() { d.recordStreamOutput(s, &received.Stream) })
+		} else {
+			d.mutex.runOrPost(func() { d.recordHeartbeat(s, &received) })
+		}
 		// Replying on this goroutine saves a wake-up, and delays only this worker.
 		if s.claimFlush(heartbeat.RequestsReply) {
 			s.flushOutbox()
 		}
-		if !limiter.Allow() {
+		if isExpected := received.Stream.ID != 0 && s.expectedOutputCount.Add(-1) >= 0; !isExpected && !limiter.Allow() {
 			_ = limiter.Wait(context.Background()) // Fails only with a context that can end.
 		}
 		heartbeat = workerproto.Heartbeat{}
@@ -70,6 +74,7 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	s.id, s.slots, s.lastHeard = d.lastWorkerID, heartbeat.Slots, monotonic.Now()
 	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
 	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Unreachable: s.unreachable, Running: appendProgress(nil, heartbeat)}
+	hello.CanStream = s.canStream()
 	for _, attempt := range heartbeat.Attempts {
 		hello.Held = append(hello.Held, attempt.Bundle)
 	}

@@ -22,7 +22,7 @@ func (s *testServer) openStream(t *testing.T, workerName string) *workerproto.St
 	//nolint:bodyclose // Dial closes the body.
 	connection, _, err := websocket.Dial(t.Context(), s.identity.PublicURL+workerproto.SessionPath, &websocket.DialOptions{HTTPHeader: buildJoinHeader(workerName, "2-2")})
 	require.NoError(t, err)
-	stream := workerproto.NewStream(connection, 2, workerproto.MaxUpdateSize)
+	stream := workerproto.NewStream(connection, 2, workerproto.MaxPartMessageSize)
 	t.Cleanup(stream.Close)
 	require.NoError(t, stream.Receive(&workerproto.Welcome{}))
 	return stream

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -24,6 +25,8 @@ type session struct {
 	signer          *workerproto.Signer
 	forbidsHedges   func() bool      // Options.ForbidsHedges.
 	encoderSettings encoder.Settings // As sent in the welcome.
+	// expectedOutputCount is the number of parts sent, less that of the messages about streams. Only an excess of those is rate limited.
+	expectedOutputCount atomic.Int64
 
 	// Dispatcher.mutex guards these fields.
 	id        scheduler.WorkerID
@@ -38,10 +41,13 @@ type session struct {
 	isOnTrial bool
 	trial     trial
 
-	mutex      sync.Mutex // Guards the fields below.
-	outbox     outbox
-	isFlushing bool
+	mutex          sync.Mutex // Guards the fields below.
+	outbox         outbox
+	isFlushing     bool
+	maxMessageSize int // Once the worker has had a stream.
 }
+
+func (s *session) canStream() bool { return s.stream.GetVersion() >= workerproto.StreamVersion }
 
 // outbox is the next Update. The scheduler bounds it, because it assigns only a few jobs per slot.
 type outbox struct {
@@ -121,10 +127,6 @@ func (s *session) flushOutbox() {
 		for index := range next.grants {
 			update.Assignments = append(update.Assignments, s.signer.Sign(&next.grants[index]))
 		}
-		timeout := time.AfterFunc(sessionTimeout, s.stream.Close)
-		err := s.stream.Send(&update)
-		if timeout.Stop(); err != nil {
-			s.stream.Close()
-		}
+		_ = s.sendMessage(&update) // A failure ends the session.
 	}
 }

@@ -68,6 +68,7 @@ func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 	now := monotonic.Now()
 	d.quarantine.removeExpired(now)
 	d.trialJobs.removeExpired(now)
+	d.removeExpiredFeeds(now)
 	for id, held := range d.held.jobs {
 		if !d.scheduler.HasSegment(id.GetSegment()) {
 			for slice := range held { // A delegated job is still open here, and may be recalled.

@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -22,17 +23,24 @@ type Thumbnails interface {
 	Write(ctx context.Context, picture thumbnail.Picture) error
 }
 
-// requestThumbnail asks for a thumbnail with an assignment that is about to be queued, unless thumbnails are shed. A
-// broadcast's start has one even then, so that no live channel lacks a picture. The caller holds the mutex.
-func (d *Dispatcher) requestThumbnail(s *session, action scheduler.Action) {
-	if grant := (workerproto.Grant{Bundle: action.Bundle}); d.options.Thumbnails == nil || !grant.AllowsThumbnail() {
-		return
+// needsThumbnail reports whether a bundle's encode should yield a thumbnail, which it does unless those are shed. A
+// broadcast's start has one even then, so that no live channel lacks a picture.
+func (d *Dispatcher) needsThumbnail(bundle job.Bundle, isProtected, isBroadcastStart bool) bool {
+	if grant := (workerproto.Grant{Bundle: bundle}); d.options.Thumbnails == nil || !grant.AllowsThumbnail() {
+		return false
 	}
 	d.trackerMutex.Lock()
-	line := d.tracker.GetLine()
-	d.trackerMutex.Unlock()
-	if lowest := action.Jobs[0]; line.ShedsThumbnails(lowest.IsProtected) && !lowest.IsBroadcastStart {
+	defer d.trackerMutex.Unlock()
+	if d.tracker.GetLine().ShedsThumbnails(isProtected) && !isBroadcastStart {
 		d.metrics.thumbnails.WithLabelValues("shed").Inc()
+		return false
+	}
+	return true
+}
+
+// requestThumbnail precedes the queuing of an assignment. The caller holds the mutex.
+func (d *Dispatcher) requestThumbnail(s *session, action scheduler.Action) {
+	if lowest := action.Jobs[0]; !d.needsThumbnail(action.Bundle, lowest.IsProtected, lowest.IsBroadcastStart) {
 		return
 	}
 	s.mutex.Lock()

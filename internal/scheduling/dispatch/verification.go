@@ -145,7 +145,8 @@ func (d *Dispatcher) assignCheck(request verifyRequest) (verifiers []verifier) {
 	defer d.mutex.Unlock()
 	now, grant := monotonic.Now(), request.Grant
 	isUsable := func(id verification.WorkerID) bool {
-		return d.scheduler.CanAssignCheck(now, scheduler.WorkerID(id)) && (request.AllowsVerifiersOnTrial || !d.sessions[scheduler.WorkerID(id)].isOnTrial)
+		s := d.sessions[scheduler.WorkerID(id)]
+		return d.scheduler.CanAssignCheck(now, scheduler.WorkerID(id)) && (request.AllowsVerifiersOnTrial || !s.isOnTrial) && (s.canStream() || !grant.Result.IsChained())
 	}
 	for _, id := range d.verification.SelectVerifiers(now, request.Round, isUsable) {
 		v := verifier{session: d.sessions[scheduler.WorkerID(id)], finalState: make(chan workerproto.State, 1)}

@@ -16,12 +16,19 @@ type Feed struct {
 	Parts      []media.Part
 	IsComplete bool
 	// Outputs holds the renditions that have a job, lowest first.
-	Outputs     []media.Output
-	IsProtected bool
+	Outputs []media.Output
+	// IsProtected and IsBroadcastStart are as in Job.
+	IsProtected, IsBroadcastStart bool
 	// NextIndex is the first part that is not listed, at which a new attempt can start.
 	NextIndex int
 	// Deadlines holds, for each part, the instant on the owner's monotonic clock from which a missing result is a gap.
+	// That of the newest part of an incomplete segment may still move, by up to MaxSourceStall.
 	Deadlines []time.Duration
+}
+
+// Precedes reports whether f is an earlier state of the segment than other.
+func (f *Feed) Precedes(other *Feed) bool {
+	return len(f.Parts) < len(other.Parts) || other.IsComplete && !f.IsComplete
 }
 
 // PartResult is all that one attempt has stored of a rendition so far, so a later one replaces a lost or delayed one.

@@ -20,4 +20,6 @@ type Selection struct {
 	IsProtected bool
 	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.
 	Extension time.Duration
+	// NeedsWholeSegments gives a segment with parts ordinary jobs, because the workers cannot run a Stream.
+	NeedsWholeSegments bool
 }

@@ -24,7 +24,9 @@ type attempt struct {
 	phase   phase
 	prediction
 	// work is what the attempt takes of each of its slots. It is a copy, so that a heartbeat need not load usage.
-	work       float64
+	work float64
+	// share is that of a core which streams left to each of its slots at its assignment. work includes the rest.
+	share      float64
 	assignedAt time.Duration
 	// claimedEnd is the end of the encode that the worker's claims predicted; 0 if it had made none.
 	claimedEnd time.Duration
@@ -81,7 +83,7 @@ func (s *Scheduler) startAttempt(g *segment, sized assignment, w *worker) *attem
 }
 
 func (s *Scheduler) addAttempt(w *worker, sized assignment) *attempt {
-	a := &attempt{assignment: sized, worker: w, assignedAt: s.now, meterStart: w.readMeter(s.now)}
+	a := &attempt{assignment: sized, worker: w, assignedAt: s.now, meterStart: w.readMeter(s.now), share: w.getBundleShare()}
 	w.attempts = append(w.attempts, a)
 	return a
 }

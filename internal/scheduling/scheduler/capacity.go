@@ -44,7 +44,7 @@ type meterReading struct {
 func (w *worker) readMeter(now time.Duration) meterReading {
 	reading := &w.meter.reading
 	if occupiedCount := w.countOccupiedSlots(); occupiedCount > 0 {
-		reading.attemptShare += (now - reading.at).Seconds() * min(1, float64(max(1, w.getUsableSlots()))/float64(occupiedCount))
+		reading.attemptShare += (now - reading.at).Seconds() * min(1, float64(max(1, w.getBundleSlots()))/float64(occupiedCount))
 	}
 	reading.at = now
 	return *reading
@@ -52,8 +52,11 @@ func (w *worker) readMeter(now time.Duration) meterReading {
 
 // meterAttempt is called when an attempt ends, before it is removed.
 func (w *worker) meterAttempt(now time.Duration, a *attempt, acceptedWork float64) {
+	w.addMeterSample(now, acceptedWork, float64(a.threads)*(w.readMeter(now).attemptShare-a.meterStart.attemptShare))
+}
+
+func (w *worker) addMeterSample(now time.Duration, acceptedWork, slotSeconds float64) {
 	m := &w.meter
-	slotSeconds := float64(a.threads) * (w.readMeter(now).attemptShare - a.meterStart.attemptShare)
 	if slotSeconds <= 0 {
 		return
 	}

@@ -20,24 +20,28 @@ func smoothDelay(estimate, sample time.Duration) time.Duration {
 
 // getWork returns the attempt's work per unit of its worker's speed and of time.
 func (s *Scheduler) getWork(a *attempt) float64 {
-	return s.model.costs.computeWork(&a.usage) * a.segment.content.factor / speedups[a.threads]
+	return s.model.costs.computeWork(&a.usage) * a.segment.content.factor / (speedups[a.threads] * a.share)
 }
 
 func (s *Scheduler) recordEncode(a *attempt) {
 	w, content, seconds := a.worker, a.segment.content, a.encodeTime.Seconds()
 	if s.tuning.CostLearning {
-		sample := encodeSample{usage: a.usage, seconds: seconds * speedups[a.threads] / content.factor}
-		s.model.learnCosts(&w.lastSample, &sample)
-		w.lastSample = sample
-		if w.isMeasured() && seconds > timingNoise/encodeNoise {
-			s.model.learnContent(content, seconds*w.reportedSpeed/s.getWork(a))
-		}
+		s.learnEncode(w, content, &encodeSample{usage: a.usage, seconds: seconds * speedups[a.threads] * a.share / content.factor}, seconds)
 	}
 	a.work = s.getWork(a)
 	s.recordSpeed(w, a.work/seconds, seconds)
 	// After a wait for a slot, the delay is only an upper bound of the transfer time.
 	if delay := max(0, s.now-a.assignedAt-a.encodeTime); a.hadFreeSlot || delay < w.fetchTime {
 		w.fetchTime = smoothDelay(w.fetchTime, delay)
+	}
+}
+
+// learnEncode updates the costs and the content's factor from an encode that has taken the given seconds.
+func (s *Scheduler) learnEncode(w *worker, content *contentCost, sample *encodeSample, seconds float64) {
+	s.model.learnCosts(&w.lastSample, sample)
+	w.lastSample = *sample
+	if w.isMeasured() && seconds > timingNoise/encodeNoise {
+		s.model.learnContent(content, sample.seconds*w.reportedSpeed/s.model.costs.computeWork(&sample.usage))
 	}
 }
 
@@ -53,14 +57,22 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	// Retries and late starts need extra slices, but say nothing about the capacity for new segments.
 	if a.Renditions&^g.open == 0 && a.isFirstTry {
 		s.model.usefulWork += s.model.estimateUsefulWork(g, a.Renditions, a.Slice)
-		s.model.spentWork += slotWork
+		s.model.spentWork += slotWork * a.share
 	}
 	w.uploadTime = smoothDelay(w.uploadTime, s.now-a.endsAt)
 	s.recordProvenSpeed(a)
-	if maxUnprovenFactor*w.countOccupiedSlots() > w.slotLimit && !w.isPenalized && w.isSpeedCredible() {
+	s.raiseSlotLimit(w, w.countOccupiedSlots()+int(w.streamLoad))
+	s.reviewPenalty(a)
+	s.learnSlotSpeed(w)
+}
+
+func (s *Scheduler) raiseSlotLimit(w *worker, occupiedCount int) {
+	if maxUnprovenFactor*occupiedCount > w.slotLimit && !w.isPenalized && w.isSpeedCredible() {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
-	s.reviewPenalty(a)
+}
+
+func (s *Scheduler) learnSlotSpeed(w *worker) {
 	if speed := w.getSlotSpeed(); speed > 0 {
 		s.model.learnTypicalSpeed(speed)
 		w.pool.addSample(w, speed)

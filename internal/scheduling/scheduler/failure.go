@@ -62,8 +62,11 @@ func (s *Scheduler) FailAttempt(now time.Duration, workerID WorkerID, bundle job
 // that fails instantly would always be available, and attract every job. Concurrent attempts
 // count once, or a single event would suspend a worker with many slots for the longest time.
 func (s *Scheduler) recordFailure(a *attempt) (isCounted bool) {
-	w := a.worker
-	if a.assignedAt < w.failedAt {
+	return s.recordWorkerFailure(a.worker, a.assignedAt)
+}
+
+func (s *Scheduler) recordWorkerFailure(w *worker, assignedAt time.Duration) (isCounted bool) {
+	if assignedAt < w.failedAt {
 		return false
 	}
 	w.failedAt = s.now

@@ -71,7 +71,7 @@ func (s *Scheduler) reviewWorker(w *worker) {
 	case silence > s.heartbeatInterval*8/5:
 		s.setLiveness(w, suspected)
 	}
-	if w.destination != 0 && len(w.attempts) == 0 && w.liveness == responsive {
+	if w.destination != 0 && len(w.attempts)+len(w.streams) == 0 && w.liveness == responsive {
 		s.releaseWorker(w)
 	}
 }
@@ -86,6 +86,7 @@ func (s *Scheduler) setLiveness(w *worker, state liveness) {
 		s.recordLoss(w, -1)
 	}
 	w.liveness = state
+	s.reviewWorkerStreams(w)
 	if state == expired {
 		s.counters.ExpiredLeases += uint64(len(w.attempts))
 		w.destination = 0

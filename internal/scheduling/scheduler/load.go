@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -58,6 +59,12 @@ type PoolStatus struct {
 	Capacity      float64 `json:"capacity"`
 }
 
+// poolTotals adds the busy slots before rounding, of which streams take fractions.
+type poolTotals struct {
+	PoolStatus
+	busySlots float64
+}
+
 // Counters are totals since the scheduler was created.
 type Counters struct {
 	AddedJobs       uint64
@@ -87,7 +94,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs, SlotSpeed: s.model.typicalSpeed,
 		Pools: map[string]PoolEstimate{}, Losses: s.losses.getLosses(), OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{},
 	}
-	var total PoolStatus
+	var total poolTotals
 	var leavingCapacity, measuredSpeeds, measuredSlotCount float64
 	efficiency := s.model.getEfficiency()
 	if s.model.speedSampleCount > 0 {
@@ -115,7 +122,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			} else {
 				load.UsableSlotCount += w.getUsableSlots()
 			}
-			load.BusyWorkerCount += min(len(w.attempts), 1)
+			load.BusyWorkerCount += min(len(w.attempts)+len(w.streams), 1)
 			if w.meter.slotSeconds == 0 && !w.isOnTrial && !s.isUntried(w) && s.now >= w.underusedUntil {
 				load.UnprovenCapacity += s.estimatePoolSpeed(w.pool, 0) * efficiency * float64(w.getUsableSlots())
 			}
@@ -136,6 +143,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			load.SuspendedChannels = append(load.SuspendedChannels, g.Channel)
 		}
 	}
+	s.addFeedLoad(&load)
 	for _, g := range s.queue {
 		if g.isHandedOver {
 			continue
@@ -152,23 +160,23 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 
 // GetPools returns the pools that have usable workers, sorted by name.
 func (s *Scheduler) GetPools() []PoolStatus {
-	byName, efficiency := map[string]*PoolStatus{}, s.model.getEfficiency()
+	byName, efficiency := map[string]*poolTotals{}, s.model.getEfficiency()
 	for _, w := range s.workers {
 		if w.isUsable(s.now) {
 			if byName[w.pool.name] == nil {
-				byName[w.pool.name] = &PoolStatus{Name: w.pool.name}
+				byName[w.pool.name] = &poolTotals{PoolStatus: PoolStatus{Name: w.pool.name}}
 			}
 			byName[w.pool.name].addWorker(s.now, w, efficiency)
 		}
 	}
 	pools := make([]PoolStatus, 0, len(byName))
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		pools = append(pools, *byName[name])
+		pools = append(pools, byName[name].PoolStatus)
 	}
 	return pools
 }
 
-func (p *PoolStatus) addWorker(now time.Duration, w *worker, efficiency float64) {
+func (p *poolTotals) addWorker(now time.Duration, w *worker, efficiency float64) {
 	p.WorkerCount++
 	p.SlotCount += w.slots
 	if w.liveness == responsive { // After a mass loss, this moves the cut line before the leases expire.
@@ -180,7 +188,9 @@ func (p *PoolStatus) addWorker(now time.Duration, w *worker, efficiency float64)
 	}
 	for _, a := range w.attempts {
 		if a.phase == encoding {
-			p.BusySlotCount += a.threads
+			p.busySlots += float64(a.threads) * a.share
 		}
 	}
+	p.busySlots += countBlockedSlots(w.getUsableSlots(), w.streamLoad)
+	p.BusySlotCount = int(math.Round(p.busySlots))
 }

@@ -13,11 +13,12 @@ func (s *Scheduler) NotifyPreemption(now time.Duration, id WorkerID, grace time.
 	if w := s.renewLease(now, id); w != nil {
 		w.isLeaving, w.stopAt, w.destination = true, s.now+toDuration(max(grace, 0).Seconds()), 0
 		s.cancelAttempts(w, func(a *attempt) bool { return a.phase != uploading && a.predictDelivery() > w.stopAt })
+		s.shortenWorkerStreams(w)
 	}
 }
 
 // getBusyCapacity returns the capacity of the worker's occupied slots.
 func (w *worker) getBusyCapacity() float64 {
 	slotCount := max(1, w.getUsableSlots())
-	return w.getCapacity() * float64(min(w.countOccupiedSlots(), slotCount)) / float64(slotCount)
+	return w.getCapacity() * min(float64(w.countOccupiedSlots())+w.streamLoad, float64(slotCount)) / float64(slotCount)
 }

@@ -149,8 +149,8 @@ func (s *Scheduler) measureSupply() (cumulative supply) {
 		if !w.isUsable(s.now) || w.isOnTrial || w.liveness != responsive {
 			continue
 		}
-		speed := s.getSpeed(w)
-		rateChanges[0] += speed * float64(w.getUsableSlots())
+		speed := s.getSpeed(w) * w.getBundleShare()
+		rateChanges[0] += speed * float64(w.getBundleSlots())
 		for _, a := range w.attempts {
 			if a.phase != uploading {
 				addRate(a.startsAt, -speed*float64(a.threads))

@@ -100,7 +100,7 @@ func (s *Scheduler) estimateSlowdown(w *worker) float64 {
 
 // predictAttempts replays the worker's queue: it sets each attempt's endsAt, and the worker's freeAt.
 func (s *Scheduler) predictAttempts(w *worker) {
-	slotCount, ends := max(1, w.getUsableSlots()), s.slotEnds[:0]
+	slotCount, ends := max(1, w.getBundleSlots()), s.slotEnds[:0]
 	for _, a := range w.attempts {
 		if a.phase == uploading {
 			continue

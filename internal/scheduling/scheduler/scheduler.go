@@ -4,7 +4,8 @@
 // once. Each bundle is sized for the worker that takes it (sizing.go), so slow cores take short slices, and
 // a lost slice is retried in shorter ones. Segments wait in one queue by deadline (match.go). If they do
 // not all fit, the highest renditions are left out of the bundles (plan.go). The CPU time of
-// both has a bound that is independent of the queue's length (budget.go, mismatch.go).
+// both has a bound that is independent of the queue's length (budget.go, mismatch.go). A segment whose
+// renditions have parts is leased as streams instead, which run beside the bundles (feed.go).
 //
 // A Scheduler is a state machine with no clock, lock or goroutine. The caller reports events, each
 // with the current monotonic instant, and then calls TakeActions. Events that name an unknown worker,
@@ -39,6 +40,12 @@ const (
 	ActionRejectInput
 	// ActionRelease tells the idle Worker to reconnect to Server. The scheduler has removed the worker.
 	ActionRelease
+	// ActionStartStream gives Stream to Worker, which starts it at once beside its bundles.
+	ActionStartStream
+	// ActionShortenStream lowers the EndIndex of Stream. Its worker may have later parts already.
+	ActionShortenStream
+	// ActionCancelStream tells Worker to stop Stream.
+	ActionCancelStream
 )
 
 // Action is one output of the state machine.
@@ -49,6 +56,7 @@ type Action struct {
 	Jobs    []*job.Job // Read-only; of Bundle, lowest first.
 	Threads int        // The slots that Bundle occupies.
 	Server  cluster.ServerID
+	Stream  job.Stream
 }
 
 const (
@@ -92,6 +100,13 @@ type Scheduler struct {
 	// inherited holds the attempts that workers brought from another server.
 	inherited map[job.SegmentID][]*attempt
 
+	feeds        map[job.SegmentID]*feed
+	feedList     []*feed // In order of arrival.
+	feedQueue    []*feed // Has all with a pending job.
+	streams      map[job.StreamID]*stream
+	lastStreamID job.StreamID
+	streamCursor int // In workers.
+
 	model      costModel
 	transfers  []transfer
 	needsMatch bool
@@ -122,10 +137,11 @@ type Scheduler struct {
 	takenActions  []Action
 
 	// Scratch space.
-	slotEnds     []time.Duration
-	slacks       []float64
-	optionBuffer []option
-	sliceBuffer  []media.Slice
+	slotEnds        []time.Duration
+	slacks          []float64
+	optionBuffer    []option
+	sliceBuffer     []media.Slice
+	candidateBuffer []*worker
 }
 
 // New returns a scheduler with no jobs and no workers.
@@ -141,7 +157,9 @@ func New(options Options) (*Scheduler, error) {
 		pools:             map[string]*pool{},
 		segments:          map[job.SegmentID]*segment{},
 		inherited:         map[job.SegmentID][]*attempt{},
-		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget()},
+		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget(), streams: newBudget()},
+		feeds:             map[job.SegmentID]*feed{},
+		streams:           map[job.StreamID]*stream{},
 		model:             newCostModel(*options.Costs),
 	}, nil
 }
@@ -164,6 +182,8 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.losses.recordSweep()
 	s.reviewCongestion()
 	s.reviewSuspensions()
+	s.reviewFeeds()
+	s.matchFeeds()
 	s.planQueue()
 	s.matchJobs()
 	s.preemptForLowestRendition()
@@ -184,7 +204,7 @@ func (s *Scheduler) reviewWorkers() {
 				if s.isVerySlow(w) && w.freeSlotCount > 0 && s.now-max(w.lastAssignedAt, w.meter.endedAt) > s.leaseDuration && s.hasBacklog() {
 					w.underusedUntil = s.now + staleAge
 				}
-				freeCapacity += speed * float64(max(0, w.freeSlotCount))
+				freeCapacity += speed * w.getBundleShare() * float64(max(0, w.freeSlotCount))
 			}
 		}
 		if w.indexElement != nil && w.isSlow != (s.getSpeed(w) < s.slowSpeed) {
@@ -203,7 +223,7 @@ func (s *Scheduler) TakeActions(now time.Duration) []Action {
 	for len(s.busy) > 0 && s.busy[0].availableAt <= s.now {
 		s.updateWorker(s.busy[0])
 	}
-	if s.needsMatch {
+	if s.matchFeeds(); s.needsMatch {
 		s.matchJobs()
 	}
 	clear(s.takenActions)

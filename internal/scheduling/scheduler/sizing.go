@@ -135,7 +135,7 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option 
 		if repeatedPixels > 0 && g.isSlow() {
 			fetchWork += slowCutCost * runWork * max(1, cutCount-1)
 		}
-		seconds := s.estimateWork(g, bundle) / s.getSpeed(w) * slowdown
+		seconds := s.estimateWork(g, bundle) / (s.getSpeed(w) * w.getBundleShare()) * slowdown
 		for threads := 1; threads <= min(max(w.freeSlotCount, 1), s.tuning.MaxThreads); threads++ {
 			options = append(options, option{
 				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(seconds/speedups[threads]) + w.estimateUpload(),

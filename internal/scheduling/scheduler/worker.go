@@ -26,6 +26,8 @@ type Worker struct {
 	Unreachable cluster.ServerID
 	// IsOnTrial withholds jobs until EndTrial. The worker can still be moved, and take checks.
 	IsOnTrial bool
+	// CanStream is set if the worker's release takes a job.Stream.
+	CanStream bool
 }
 
 // Progress says how far one encode is.
@@ -55,6 +57,9 @@ type worker struct {
 	attemptStorage [4]*attempt
 	// heldBundles is Worker.Held. If one of them is assigned here too, its result may arrive at once.
 	heldBundles []job.Bundle
+	canStream   bool
+	streams     []*stream
+	streamLoad  float64 // In slots; see streamload.go.
 
 	lease
 	trust
@@ -94,7 +99,7 @@ type worker struct {
 
 func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
 
-func (w *worker) hasRoom() bool { return len(w.attempts) < maxAssignmentsPerSlot*w.getUsableSlots() }
+func (w *worker) hasRoom() bool { return len(w.attempts) < maxAssignmentsPerSlot*w.getBundleSlots() }
 
 // countOccupiedSlots may exceed the number of slots, because it includes the transfers. It leaves out
 // a check, whose time the capacity meter thereby charges to the jobs.
@@ -138,7 +143,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	w := &worker{
 		id: hello.ID, pool: s.usePool(hello.Pool), slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
 		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), unreachable: hello.Unreachable, addedAt: s.now,
-		heldBundles: hello.Held, isOnTrial: hello.IsOnTrial,
+		heldBundles: hello.Held, isOnTrial: hello.IsOnTrial, canStream: hello.CanStream,
 	}
 	w.attempts = w.attemptStorage[:0]
 	if w.pool.isMeasured() {
@@ -169,6 +174,7 @@ func (s *Scheduler) removeWorker(w *worker) {
 	for len(w.attempts) > 0 {
 		s.endAttempt(w.attempts[0])
 	}
+	s.reviewWorkerStreams(w)
 	s.updateWorker(w)
 	delete(s.workersByID, w.id)
 	last := len(s.workers) - 1
@@ -200,7 +206,7 @@ func (s *Scheduler) indexWorker(w *worker) {
 	if s.tuning.AssignAhead && w.isMeasured() {
 		availableAt -= w.fetchTime*3/2 + assignAheadMargin // The estimate tends to the fastest fetches.
 		// One transfer per slot at a time, or short jobs would queue up on a slow link.
-		if index := len(w.attempts) - max(1, w.getUsableSlots()); index >= 0 {
+		if index := len(w.attempts) - max(1, w.getBundleSlots()); index >= 0 {
 			availableAt = max(availableAt, min(w.freeAt, w.attempts[index].assignedAt+w.fetchTime))
 		}
 	}

@@ -81,11 +81,11 @@ var (
 			return confirmation.FindSource(request.Channel, request.Broadcast, request.Index)
 		},
 	}
-	acceptPartResult = procedure[job.PartResult, empty]{
-		"accept-part-result", failoverTimeout,
-		func(result job.PartResult) channel.ID { return result.ID.Channel },
-		func(_ context.Context, m *shard.Manager, result job.PartResult) (empty, error) {
-			return empty{}, m.AcceptPartResult(result)
+	acceptPartResults = procedure[[]job.PartResult, job.RenditionSet]{
+		"accept-part-results", failoverTimeout,
+		func(results []job.PartResult) channel.ID { return results[0].ID.Channel },
+		func(_ context.Context, m *shard.Manager, results []job.PartResult) (job.RenditionSet, error) {
+			return m.AcceptPartResults(results)
 		},
 	}
 	describeChannel = procedure[channel.ID, timeline.Description]{
@@ -114,7 +114,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	acceptResult.register(procedures, r.manager)
 	describeChannel.register(procedures, r.manager)
 	waitForPlaylist.register(procedures, r.manager)
-	acceptPartResult.register(procedures, r.manager)
+	acceptPartResults.register(procedures, r.manager)
 	findPart.register(procedures, r.manager)
 	findSource.register(procedures, r.manager)
 	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
@@ -160,10 +160,9 @@ func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
 	return err
 }
 
-// AcceptPartResult returns an error that wraps job.ErrClosed if the attempt's further parts would be refused.
-func (r *Router) AcceptPartResult(ctx context.Context, result job.PartResult) error {
-	_, err := acceptPartResult.call(ctx, r, result)
-	return err
+// AcceptPartResults is shard.Manager.AcceptPartResults on the owner. results is not empty.
+func (r *Router) AcceptPartResults(ctx context.Context, results []job.PartResult) (closed job.RenditionSet, err error) {
+	return acceptPartResults.call(ctx, r, results)
 }
 
 // FindSource returns what is saved of one index of a broadcast. Below format version 4 it has no parts, and the owner may lack the call.

@@ -25,13 +25,16 @@ type timerEncoder struct {
 	worker  *scenario.Worker
 	clock   *runclock.Clock
 	onPhase func(report.Phase, string, time.Duration)
+	cores   sharedCores
 }
 
 // Encode implements encoder.Encoder. Each worker salts its results, so that two results of one job
 // are both valid but differ, and an overwrite changes the published bytes.
 func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
 	start, pixelCount := e.clock.Now(), synthetic.ModelWorkPerThread(request, e.plan.DecodeCost)
-	end := e.computeEnd(start, pixelCount)
+	end, threads := e.computeEnd(start, pixelCount), max(1, request.Threads)
+	previouslyLost := e.addThreads(threads, 0)
+	defer e.addThreads(-threads, 0)
 	ticker, timer := time.NewTicker(progressInterval), time.NewTimer(end-start)
 	defer ticker.Stop()
 	defer timer.Stop()
@@ -40,10 +43,14 @@ func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
+			if delay := e.computeEnd(start, pixelCount+e.addThreads(0, 0)-previouslyLost) - e.clock.Now(); delay >= minSharingDelay {
+				timer.Reset(delay)
+				continue
+			}
 			e.onPhase(report.PhaseEncode, "", end-start)
 			return e.generateResults(request), nil
 		case <-ticker.C:
-			request.ReportProgress(e.plan.CountEncodedPixels(e.worker, start, e.clock.Now()) / float64(pixelCount))
+			request.ReportProgress((e.plan.CountEncodedPixels(e.worker, start, e.clock.Now()) - float64(e.addThreads(0, 0)-previouslyLost)) / float64(pixelCount))
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (p *Part) prepareLoad() (err error) {
 	p.fleet, err = fleet.New(fleet.Options{
 		Plan: p.plan, Workers: workers, NamePrefix: assignment.NamePrefix, PayloadScale: assignment.PayloadScale,
 		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Dial: options.DialFromWorker, Clock: p.clock,
-		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnPhase: p.accumulator.AddPhase,
+		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnPartUpload: p.activity.addPartUpload, OnPhase: p.accumulator.AddPhase,
 		OnError: p.health.addError, Recorder: p.recorder,
 	})
 	if err != nil {

@@ -1,0 +1,182 @@
+package ffmpeg
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// The result of a part is MPEG-TS with only video: as many frames, in decode order, as the output has in the source's
+// part, and the parameter sets before the first. It is empty if that number is 0. muxPart adds all else.
+
+// EncodeParts implements encoder.PartEncoder.
+func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) error {
+	c := &partCutter{request: &request, outputs: make([]cutOutput, len(request.Outputs))}
+	video, err := c.readStart(ctx)
+	if err != nil || len(c.parts) == 0 {
+		return err
+	}
+	frames := make(chan media.Sample, mpegts.MaxFrameCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for len(video) > 0 {
+			for _, frame := range video {
+				select {
+				case frames <- frame:
+				case <-ctx.Done():
+					return nil
+				}
+			}
+			if video, err = c.readPart(ctx); err != nil {
+				return err
+			}
+		}
+		close(frames)
+		return nil
+	})
+	group.Go(func() error {
+		return e.EncodeStream(ctx, encoder.StreamRequest{
+			Format: request.Info.Format, SourceBitrate: estimateVideoBitrate(&request.Info), Outputs: request.Outputs, Threads: request.Threads, IsLowDelay: true,
+			StartPTS: c.startPTS, StartIndex: c.startIndex, Frames: frames, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.writeCompleteParts() // The last parts may have no frame.
+}
+
+// estimateVideoBitrate returns 0 for less than a GOP, whose keyframe would make a moving picture look still.
+func estimateVideoBitrate(info *media.SegmentInfo) int {
+	if info.Duration < media.TargetDuration/2 {
+		return 0
+	}
+	return int(8 * float64(info.VideoSize) / info.Duration.Seconds())
+}
+
+// partCutter turns parts into frames, and the outputs' frames into parts.
+type partCutter struct {
+	request    *encoder.PartRequest
+	startPTS   int64
+	startIndex int
+	lastDTS    *int64 // Only the goroutine that reads parts uses it.
+
+	mutex sync.Mutex // Guards the fields below.
+	// parts holds the source frames of the parts that are not written.
+	parts   []media.FrameRange
+	outputs []cutOutput
+	// The encoder is taken to be busy from each part's arrival until the last frame that precedes the next.
+	activeAt time.Time
+	busyTime time.Duration
+}
+
+type cutOutput struct {
+	frames        []media.Sample
+	parameterSets []byte
+}
+
+// readStart returns the frames from the keyframe to the end of the first part that is encoded.
+func (c *partCutter) readStart(ctx context.Context) (video []media.Sample, err error) {
+	for {
+		frames, err := c.readPart(ctx)
+		if err != nil || frames == nil {
+			return nil, err
+		}
+		if video = append(video, frames...); len(c.parts) == 0 {
+			continue
+		}
+		c.startPTS, c.startIndex = slices.MinFunc(frames, media.ComparePTS).PTS, c.parts[0].Start
+		for index := len(video) - len(frames); index >= 0; index-- {
+			if video[index].IsKeyframe {
+				video[index].Data = insertUnits(video[index].Data, collectParameterSets(video[:index]))
+				return video[index:], nil
+			}
+		}
+		return nil, fmt.Errorf("%w: no keyframe precedes part %d", encoder.ErrInput, c.request.FirstIndex)
+	}
+}
+
+// readPart returns the next part's frames, or nil after the last.
+func (c *partCutter) readPart(ctx context.Context) ([]media.Sample, error) {
+	var part encoder.SourcePart
+	var isOpen bool
+	select {
+	case part, isOpen = <-c.request.Parts:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	c.mutex.Lock()
+	if c.activeAt = time.Now(); isOpen && part.Index >= c.request.FirstIndex {
+		c.parts = append(c.parts, part.Frames)
+	}
+	c.mutex.Unlock()
+	if !isOpen {
+		return nil, nil
+	}
+	stream, err := mpegts.Demux(part.Data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: part %d: %w", encoder.ErrInput, part.Index, err)
+	}
+	if first := stream.Video[0].DTS; c.lastDTS != nil {
+		for index, shift := 0, media.UnwrapTimestamp(first, *c.lastDTS)-first; index < len(stream.Video); index++ {
+			stream.Video[index].PTS += shift
+			stream.Video[index].DTS += shift
+		}
+	}
+	c.lastDTS = new(stream.Video[len(stream.Video)-1].DTS)
+	return stream.Video, nil
+}
+
+func (c *partCutter) writeFrame(outputIndex int, frame media.Sample) error {
+	c.mutex.Lock()
+	output, now := &c.outputs[outputIndex], time.Now()
+	if output.frames = append(output.frames, frame); frame.IsKeyframe {
+		output.parameterSets = collectParameterSets([]media.Sample{frame})
+	}
+	c.activeAt, c.busyTime = now, c.busyTime+now.Sub(c.activeAt)
+	c.mutex.Unlock()
+	return c.writeCompleteParts()
+}
+
+func (c *partCutter) writeCompleteParts() error {
+	for results, busyTime := c.takePart(); results != nil; results, busyTime = c.takePart() {
+		if err := c.request.WritePart(results, busyTime); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takePart returns nil while an output lacks a frame of the oldest part.
+func (c *partCutter) takePart() (results [][]byte, busyTime time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, output := range c.request.Outputs {
+		if len(c.parts) == 0 || len(c.outputs[index].frames) < output.SelectFrames(c.parts[0]).Count() {
+			return nil, 0
+		}
+	}
+	results = make([][]byte, len(c.outputs))
+	for index := range c.outputs {
+		output := &c.outputs[index]
+		video := output.frames[:c.request.Outputs[index].SelectFrames(c.parts[0]).Count()]
+		if output.frames = output.frames[len(video):]; len(video) == 0 {
+			continue
+		}
+		if !h264.HasParameterSet(video[0]) { // Shaka fails on a part without them.
+			video[0].Data = insertUnits(video[0].Data, output.parameterSets)
+		}
+		results[index] = mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
+	}
+	c.parts, busyTime, c.busyTime = c.parts[1:], c.busyTime, 0
+	return results, busyTime
+}

@@ -1,0 +1,172 @@
+package dispatch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// publisher holds what a stream has stored. Each of its renditions is a track of one chain.
+type publisher struct {
+	run   *streamRun
+	chain object.Chain
+	// results has an element for each track. open are the renditions that the owner has not refused.
+	results []job.PartResult
+	open    job.RenditionSet
+}
+
+// runPublisher keeps the order of receiveResults: a part is validated, stored twice, and only then offered to the owner.
+// One write takes all parts that wait, so a slow disk gets fewer writes and no backlog.
+func (d *Dispatcher) runPublisher(ctx context.Context, run *streamRun) {
+	p := &publisher{run: run, open: run.stream.Renditions}
+	for rendition := range p.open.All() {
+		p.results = append(p.results, job.PartResult{
+			ID: run.stream.GetJob(rendition), AttemptID: run.attemptID, FirstIndex: run.stream.FirstIndex, Pool: run.session.identity.Pool, Worker: run.session.identity.Name,
+		})
+	}
+	for p.open != 0 {
+		var batch []deliveredPart
+		select {
+		case part, isOpen := <-run.delivered:
+			if !isOpen {
+				d.queueStreamCheck(p)
+				return
+			}
+			batch = append(batch, part)
+		case <-ctx.Done():
+			return
+		}
+		for range len(run.delivered) {
+			batch = append(batch, <-run.delivered)
+		}
+		if err := d.publishParts(ctx, p, batch); err != nil {
+			d.failRun(run, err)
+			return
+		}
+	}
+}
+
+func (d *Dispatcher) publishParts(ctx context.Context, p *publisher, batch []deliveredPart) error {
+	ctx, cancel := context.WithTimeout(ctx, workerproto.TransferTimeout)
+	defer cancel()
+	pooled := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(pooled)
+	data, sizes, err := p.muxParts((*pooled)[:0], batch)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	*pooled = data
+	err = p.chain.ExtendTracks(data, sizes, func(content []byte) (object.Ref, error) {
+		return d.options.Objects.Write(ctx, replica.WriteRequest{
+			Channel: p.run.stream.Channel, Body: bytes.NewReader(content), Size: len(content), Rendition: p.open.GetFirst(), IsResult: true,
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("store a part: %s", err.Error()) // Not wrapped: it is no fault of the worker.
+	}
+	var offered []job.PartResult
+	for track, size := range sizes {
+		if size > 0 {
+			p.results[track].Object = p.chain.GetTrackRef(track)
+			offered = append(offered, p.results[track])
+		}
+	}
+	closed, err := d.owner.AcceptPartResults(ctx, offered)
+	if err != nil {
+		return fmt.Errorf("offer a part: %s", err.Error())
+	}
+	if p.open &^= closed; closed != 0 {
+		d.metrics.results.WithLabelValues("closed").Add(float64(closed.Count()))
+		d.refuseRenditions(p.run, closed)
+	}
+	return nil
+}
+
+// muxParts appends the bytes to publish of each track in turn, and returns their sizes.
+func (p *publisher) muxParts(data []byte, batch []deliveredPart) (_ []byte, sizes []int, err error) {
+	run, parts := p.run, *p.run.opened.Load()
+	description := encoder.PartDescription{FirstIndex: run.stream.FirstIndex, FirstFrame: parts[run.stream.FirstIndex].Frames.Start}
+	description.Info, sizes = run.lease.Info, make([]int, len(p.results))
+	for track := range p.results {
+		result := &p.results[track]
+		for _, delivered := range batch {
+			if !(delivered.renditions & p.open).Contains(result.ID.Rendition) {
+				break
+			}
+			source, previousSize := &parts[delivered.index], len(data)
+			description.Index, description.Output = delivered.index, run.lease.Outputs[track]
+			description.SourceChecksum, description.SourceSize = source.checksum, source.location.DataSize
+			if data, err = source.mux(data, description, delivered.results[track]); errors.Is(err, encoder.ErrOversized) {
+				return nil, nil, err
+			} else if err != nil {
+				return nil, nil, fmt.Errorf("%w: part %d of job %v: %w", replica.ErrInvalid, delivered.index, result.ID, err)
+			}
+			// The owner keeps the slice that it was offered.
+			result.Sizes, sizes[track] = append(slices.Clip(result.Sizes), len(data)-previousSize), sizes[track]+len(data)-previousSize
+		}
+	}
+	return data, sizes, nil
+}
+
+// failRun ends a stream whose part could not be published.
+func (d *Dispatcher) failRun(run *streamRun, cause error) {
+	_, outcome := classifyError(cause)
+	d.metrics.results.WithLabelValues(outcome).Inc()
+	switch {
+	case errors.Is(cause, replica.ErrInvalid):
+		d.mutex.post(func() { d.quarantineWorker(run.session.identity, cause) })
+	case errors.Is(cause, encoder.ErrOversized):
+		d.mutex.post(func() { d.scheduler.FailStream(monotonic.Now(), run.stream.ID, scheduler.FailureInput) })
+	default:
+		d.abortRun(run, cause)
+	}
+}
+
+// queueStreamCheck offers one rendition of an ended stream to the policy, as a segment that consists of its parts.
+func (d *Dispatcher) queueStreamCheck(p *publisher) {
+	track := rand.N(len(p.results))
+	run, result, output := p.run, &p.results[track], p.run.lease.Outputs[track]
+	if len(result.Sizes) == 0 || !p.open.Contains(result.ID.Rendition) {
+		return
+	}
+	d.metrics.acceptedResults.Add(float64(p.open.Count()))
+	update, parts := run.feed.latest.Load(), (*run.opened.Load())[result.FirstIndex:][:len(result.Sizes)]
+	// A stream that was cut short may end inside a run of B-frames. One from another frame has other pictures than that segment.
+	if endIndex := result.FirstIndex + len(parts); endIndex < min(int(run.endIndex.Load()), len(update.Parts)) || endIndex < int(run.sentEnd.Load()) ||
+		parts[0].Frames.Start%output.FrameDivisor != 0 {
+		return
+	}
+	grant := workerproto.Grant{
+		Source: update.Source, Outputs: []media.Output{output}, Threads: 1, Result: result.Object,
+		Parts: workerproto.CheckedParts{Offset: media.SumParts(update.Parts[:result.FirstIndex]).Size},
+		Info: media.SegmentInfo{
+			Format: run.lease.Info.Format, Opaque: update.Info.Opaque, Dependent: result.FirstIndex > 0,
+			FrameCount: parts[len(parts)-1].Frames.End - parts[0].Frames.Start,
+		},
+	}
+	for _, part := range parts {
+		grant.Info.Duration, grant.Parts.Sizes = grant.Info.Duration+part.Duration, append(grant.Parts.Sizes, part.location.DataSize)
+	}
+	d.mutex.post(func() {
+		d.trialJobs.publishedChannel = result.ID.Channel
+		if check := d.startCheck(&run.session.identity); check != nil {
+			grant.Bundle = job.NewBundle(job.ID{Sequence: check.Seed})
+			d.dueChecks = append(d.dueChecks, dueCheck{Check: check, suspect: run.session.identity, grant: grant})
+		}
+	})
+}

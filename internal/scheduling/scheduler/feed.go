@@ -1,0 +1,199 @@
+package scheduler
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// The jobs of a segment whose renditions have parts are leased as streams. Each saved part of each job is, in this order:
+//
+//	missing  No reliable stream will deliver it. The feed is then queued, and streammatch.go finds a worker.
+//	covered  A stream has it in its range.
+//	settled  It is delivered or overdue, and needs no worker any more.
+
+// maxLostStreamCount bounds the work that one segment can consume without results.
+const maxLostStreamCount = 2 * media.SliceUnitCount
+
+// partMask has one bit for each of media.MaxPartCount parts.
+type partMask uint32
+
+func newPartMask(firstIndex, endIndex int) partMask {
+	return partMask(uint64(1)<<endIndex-1) &^ partMask(uint64(1)<<firstIndex-1)
+}
+
+// getFirst returns media.MaxPartCount for an empty mask.
+func (m partMask) getFirst() int { return bits.TrailingZeros32(uint32(m)) }
+
+// feed is the scheduler's state of one job.Feed.
+type feed struct {
+	job.Feed
+	content *contentCost
+	// previous is the channel's preceding segment, whose workers and keyframes this one probably has too. It may be nil.
+	previous *feed
+	streams  []*stream
+	// settled and missing are by ladder index. missing includes the parts that are not saved.
+	settled, missing [media.MaxRenditionCount]partMask
+	// pending jobs miss a saved part.
+	pending job.RenditionSet
+	// overdueCount is the number of leading parts that no result can reach in time.
+	overdueCount int
+
+	fedAt, retryAt time.Duration
+	failedWorkers  []WorkerID
+	lostCount      int
+	hasInputError  bool
+	isQueued       bool
+}
+
+// FeedSegment opens or updates the jobs of a segment with parts. It ignores a feed that is older than the previous one.
+// No call closes them: they end with their last deadline, or when no further part arrives.
+func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
+	s.advanceClock(now)
+	f := s.feeds[update.SegmentID]
+	if f == nil {
+		f = &feed{previous: s.feeds[job.SegmentID{Channel: update.Channel, Sequence: update.Sequence - 1}], overdueCount: update.NextIndex}
+		s.feeds[update.SegmentID], s.feedList = f, append(s.feedList, f)
+		s.counters.AddedJobs += uint64(len(update.Outputs))
+	} else if update.Precedes(&f.Feed) {
+		return
+	}
+	if len(update.Parts) > len(f.Parts) {
+		f.fedAt = s.now
+	}
+	f.Feed, f.content, f.retryAt = update, s.model.useContent(s.now, update.Channel), 0
+	for _, st := range slices.Backward(f.streams) {
+		if f.IsComplete && st.nextIndex >= len(f.Parts) && st.needed != 0 {
+			s.cancelStream(st)
+		} else {
+			s.updateStreamLoad(st)
+		}
+	}
+	s.updateFeed(f)
+}
+
+// HasFeed reports whether a segment's parts may still need a stream.
+func (s *Scheduler) HasFeed(id job.SegmentID) bool { return s.feeds[id] != nil }
+
+// getPartDuration returns the mean duration of the saved parts.
+func (f *feed) getPartDuration() time.Duration {
+	return max(f.Info.Duration/time.Duration(len(f.Parts)), TickInterval)
+}
+
+// getCutoff returns the instant after which a saved part of the renditions is of no use.
+func (f *feed) getCutoff(index int, renditions job.RenditionSet) time.Duration {
+	cutoff := f.Deadlines[index]
+	if index == len(f.Parts)-1 && !f.IsComplete {
+		cutoff += job.MaxSourceStall
+	}
+	if renditions.Contains(0) {
+		cutoff += job.LowestPartGrace
+	}
+	return cutoff
+}
+
+// updateFeed derives the missing parts again. Every change to a feed or its streams ends with a call to it.
+func (s *Scheduler) updateFeed(f *feed) {
+	f.pending = 0
+	for rendition := range f.Outputs {
+		missing := ^(f.settled[rendition] | newPartMask(0, max(f.overdueCount, f.NextIndex)))
+		for _, st := range f.streams {
+			if st.needed.Contains(rendition) && st.worker.liveness == responsive && (!st.isLate || rendition > 0) {
+				missing &^= newPartMask(st.nextIndex, st.EndIndex)
+			}
+		}
+		if f.missing[rendition] = missing; missing.getFirst() < len(f.Parts) && f.lostCount < maxLostStreamCount {
+			f.pending |= job.NewRenditionSet(rendition)
+		}
+	}
+	if f.pending != 0 && !f.isQueued {
+		f.isQueued, s.feedQueue = true, append(s.feedQueue, f)
+	}
+}
+
+// reviewFeeds applies the passage of time. It is called by each sweep, and takes constant time for each stream.
+func (s *Scheduler) reviewFeeds() {
+	s.feedList = slices.DeleteFunc(s.feedList, func(f *feed) bool {
+		for _, st := range slices.Backward(f.streams) {
+			s.reviewStream(st)
+		}
+		for f.overdueCount < len(f.Parts) && s.now >= f.getCutoff(f.overdueCount, job.LowestRendition) {
+			for rendition := range f.Outputs {
+				s.abandonPart(f, rendition, f.overdueCount)
+			}
+			f.overdueCount++
+			s.updateFeed(f)
+		}
+		isExpired := f.overdueCount >= len(f.Parts) && len(f.streams) == 0
+		if isExpired {
+			delete(s.feeds, f.SegmentID)
+			f.previous = nil
+		}
+		return isExpired
+	})
+}
+
+// abandonPart settles a part without a result. Beside idle slots, shedding would not have saved it.
+func (s *Scheduler) abandonPart(f *feed, rendition, index int) {
+	part := newPartMask(index, index+1)
+	if f.settled[rendition]&part == 0 && !s.hasIdleSlots && !f.hasInputError {
+		work := s.estimateDemand(f, job.NewRenditionSet(rendition)) * f.Parts[index].Duration.Seconds()
+		if s.missedWork += work; f.lostCount == 0 {
+			s.abandonedWork += work
+		}
+	}
+	f.settled[rendition] |= part
+}
+
+// estimateDemand returns the work per second of media with which shedding counts the renditions.
+func (s *Scheduler) estimateDemand(f *feed, renditions job.RenditionSet) (work float64) {
+	for rendition := range renditions.All() {
+		work += s.model.costs.estimateJobWork(&f.Info, rendition, f.Outputs[rendition])
+	}
+	return work / f.Info.Duration.Seconds()
+}
+
+// measureUsage returns what one second of the renditions' stream uses.
+func (f *feed) measureUsage(renditions job.RenditionSet) (u usage) {
+	u.addSlice(&f.Info, wholeSegment)
+	for rendition := range renditions.All() {
+		u.addOutput(rendition, f.Outputs[rendition], media.FrameRange{End: f.Info.FrameCount})
+	}
+	for index := range u {
+		u[index] /= f.Info.Duration.Seconds()
+	}
+	return u
+}
+
+// estimatePreroll returns the seconds that a stream decodes before a part. The keyframes of the parts that are not
+// saved are assumed to be the previous segment's.
+func (f *feed) estimatePreroll(index int) float64 {
+	info := &f.Info
+	if index >= len(f.Parts) && f.previous != nil {
+		info = &f.previous.Info
+	}
+	start := float64(index) * f.getPartDuration().Seconds()
+	preroll := start
+	for _, keyframe := range info.Keyframes {
+		if distance := start - (float64(keyframe)-0.5)/info.FrameRate; keyframe > 0 && distance >= 0 {
+			preroll = distance
+		}
+	}
+	return preroll
+}
+
+// addFeedLoad adds the jobs with parts to a load.
+func (s *Scheduler) addFeedLoad(load *Load) {
+	for _, f := range s.feedList {
+		if !f.IsComplete {
+			load.OpenJobCount += len(f.Outputs)
+		}
+		if f.pending != 0 && !s.hasIdleSlots {
+			load.QueuedJobCount += f.pending.Count()
+			load.Backlog += s.estimateDemand(f, f.pending) * media.TargetDuration.Seconds()
+		}
+	}
+}

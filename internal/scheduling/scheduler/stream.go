@@ -1,0 +1,220 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// streamHedgeTime is the time before a part's deadline from which its lowest rendition gets a second stream.
+const streamHedgeTime = 300 * time.Millisecond
+
+// stream is one job.Stream on one worker. After its segment's last part it stays as a reservation, which keeps
+// its share of the worker for the channel's next segment: in a full pool, no other may be free in time.
+type stream struct {
+	job.Stream
+	feed   *feed
+	worker *worker
+	// needed are the renditions whose parts are taken from it. It is empty exactly in a reservation.
+	needed    job.RenditionSet
+	nextIndex int
+	usage     usage // Of one second.
+	// steadyLoad is the slots that it takes in real time, and load its part of worker.streamLoad.
+	steadyLoad, load float64
+	// isLate is set while its next part is within streamHedgeTime of its deadline.
+	isLate bool
+	// isSucceeded is set once the next segment has been matched, so that it needs no reservation.
+	isSucceeded bool
+
+	startedAt, deliveredAt time.Duration
+	// The delivered parts have taken busyTime, during which the worker had at most maxSharing threads for each slot.
+	deliveredDuration, busyTime time.Duration
+	maxSharing                  float64
+}
+
+func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
+	s.lastStreamID++
+	w := planned.worker
+	st := &stream{
+		Stream: planned.Stream, feed: f, worker: w, needed: planned.Renditions, nextIndex: planned.FirstIndex,
+		usage: f.measureUsage(planned.Renditions), steadyLoad: planned.load, startedAt: s.now, deliveredAt: s.now,
+	}
+	st.ID, st.SegmentID = s.lastStreamID, f.SegmentID
+	s.counters.Assignments++
+	if st.FirstIndex > 0 || st.EndIndex < media.MaxPartCount {
+		s.counters.Slices++
+	}
+	if f.lostCount > 0 {
+		s.counters.Retries++
+	}
+	for _, other := range w.streams {
+		if other.feed == f.previous { // The two take turns.
+			other.steadyLoad, other.load = 0, 0
+		}
+	}
+	s.streams[st.ID], f.streams, w.streams, w.lastAssignedAt = st, append(f.streams, st), append(w.streams, st), s.now
+	s.actions = append(s.actions, Action{Kind: ActionStartStream, Worker: w.id, Stream: st.Stream})
+	s.updateStreamLoad(st)
+	s.updateFeed(f)
+}
+
+// RecordStreamPart reports that a stream's next part has arrived after busyTime, and returns the renditions to store and offer
+// to the owner. The first stream to deliver a part keeps that rendition. Unless the others are taken, call RefuseStream or FailStream.
+func (s *Scheduler) RecordStreamPart(now time.Duration, id job.StreamID, busyTime time.Duration) job.RenditionSet {
+	st := s.streams[id]
+	if st == nil || st.needed == 0 || st.nextIndex >= len(st.feed.Parts) {
+		return 0
+	}
+	s.renewLease(now, st.worker.id)
+	f, index, taken := st.feed, st.nextIndex, st.needed
+	for _, other := range slices.Backward(f.streams) {
+		if other != st && other.nextIndex <= index && index < other.EndIndex {
+			s.yieldParts(other, taken, index)
+		}
+	}
+	for rendition := range taken.All() {
+		f.settled[rendition] |= newPartMask(index, index+1)
+	}
+	st.deliveredDuration, st.busyTime = st.deliveredDuration+f.Parts[index].Duration, min(st.busyTime+min(busyTime, maxJobLifetime), s.now-st.startedAt)
+	st.nextIndex, st.deliveredAt, st.isLate, st.maxSharing = index+1, s.now, false, max(st.maxSharing, st.worker.getSharing())
+	if st.nextIndex == st.EndIndex || f.IsComplete && st.nextIndex == len(f.Parts) {
+		s.finishStream(st)
+	} else {
+		s.updateStreamLoad(st)
+	}
+	s.updateFeed(f)
+	return taken
+}
+
+// IsStreaming reports whether a stream's next part would be taken. After the last one, no action says so.
+func (s *Scheduler) IsStreaming(id job.StreamID) bool {
+	return s.streams[id] != nil && s.streams[id].needed != 0
+}
+
+// yieldParts takes renditions from a stream whose part at index another one has delivered. It may finish its earlier parts.
+func (s *Scheduler) yieldParts(st *stream, renditions job.RenditionSet, index int) {
+	switch {
+	case st.needed&renditions == 0:
+	case st.nextIndex < index:
+		s.shortenStream(st, index)
+	case st.needed&^renditions == 0:
+		if st.isLate {
+			s.recordLateStream(st)
+		}
+		s.cancelStream(st)
+	default:
+		st.needed &^= renditions
+	}
+}
+
+// RefuseStream reports that the owner has closed some renditions of a stream, or that they could not be stored.
+func (s *Scheduler) RefuseStream(now time.Duration, id job.StreamID, renditions job.RenditionSet) {
+	s.advanceClock(now)
+	if st := s.streams[id]; st != nil && st.needed&renditions != 0 {
+		if st.feed.lostCount++; st.needed&^renditions == 0 {
+			s.cancelStream(st)
+		} else {
+			st.needed &^= renditions
+			s.updateFeed(st.feed)
+		}
+	}
+}
+
+// FailStream reports that a stream has ended with an error.
+func (s *Scheduler) FailStream(now time.Duration, id job.StreamID, failure Failure) {
+	s.advanceClock(now)
+	if st := s.streams[id]; st != nil && st.needed != 0 {
+		s.counters.FailedAttempts++
+		if st.feed.hasInputError = st.feed.hasInputError || failure == FailureInput; failure == FailureWorker {
+			s.recordWorkerFailure(st.worker, st.startedAt)
+		}
+		s.loseStream(st)
+	}
+}
+
+// reviewStream applies the passage of time.
+func (s *Scheduler) reviewStream(st *stream) {
+	switch f := st.feed; {
+	case st.needed == 0:
+		if s.now-st.deliveredAt > job.LookaheadTimeout {
+			s.removeStream(st)
+		}
+	case st.nextIndex >= len(f.Parts): // Its encoder holds nothing back.
+		if s.now-f.fedAt > job.MaxSourceStall {
+			s.cancelStream(st)
+		}
+	case s.now >= f.getCutoff(st.nextIndex, st.needed):
+		s.counters.AbortedAttempts++
+		s.recordLateStream(st)
+		s.loseStream(st)
+	case !f.IsComplete && s.now-f.fedAt > job.MaxSourceStall && st.EndIndex > len(f.Parts):
+		s.shortenStream(st, len(f.Parts)) // The encoder then releases the newest part.
+	case !st.isLate && st.needed.Contains(0) && s.tuning.Hedging && !s.isCongested() && s.now >= f.getCutoff(st.nextIndex, 0)-streamHedgeTime:
+		st.isLate = true
+		s.updateFeed(f)
+	}
+}
+
+// shortenStream lowers a stream's EndIndex to an index above its next part.
+func (s *Scheduler) shortenStream(st *stream, endIndex int) {
+	st.EndIndex = endIndex
+	s.actions = append(s.actions, Action{Kind: ActionShortenStream, Worker: st.worker.id, Stream: st.Stream})
+	s.updateFeed(st.feed)
+}
+
+// finishStream follows a stream's last part.
+func (s *Scheduler) finishStream(st *stream) {
+	s.recordStreamSuccess(st)
+	if st.needed = 0; st.EndIndex < len(st.feed.Parts) || !st.feed.IsComplete || st.isSucceeded {
+		s.removeStream(st)
+	} else {
+		s.updateStreamLoad(st)
+	}
+}
+
+// loseStream cancels a stream whose parts another worker should take.
+func (s *Scheduler) loseStream(st *stream) {
+	if f := st.feed; st.needed != 0 {
+		f.lostCount, f.failedWorkers = f.lostCount+1, append(f.failedWorkers, st.worker.id)
+	}
+	s.cancelStream(st)
+}
+
+func (s *Scheduler) cancelStream(st *stream) {
+	if st.needed != 0 {
+		s.actions = append(s.actions, Action{Kind: ActionCancelStream, Worker: st.worker.id, Stream: st.Stream})
+	}
+	s.removeStream(st)
+}
+
+func (s *Scheduler) removeStream(st *stream) {
+	isRemoved := func(other *stream) bool { return other == st }
+	f, w := st.feed, st.worker
+	delete(s.streams, st.ID)
+	f.streams, w.streams, f.retryAt = slices.DeleteFunc(f.streams, isRemoved), slices.DeleteFunc(w.streams, isRemoved), 0
+	s.updateWorkerLoad(w)
+	s.updateFeed(f)
+}
+
+// reviewWorkerStreams follows a change of a worker's liveness, and its removal.
+func (s *Scheduler) reviewWorkerStreams(w *worker) {
+	for _, st := range slices.Backward(w.streams) {
+		if w.isRemoved || w.liveness == expired {
+			s.loseStream(st)
+		} else {
+			s.updateFeed(st.feed)
+		}
+	}
+}
+
+// shortenWorkerStreams ends the streams of a worker under notice with the saved parts, unless they end before it stops.
+func (s *Scheduler) shortenWorkerStreams(w *worker) {
+	for _, st := range w.streams {
+		f := st.feed
+		if st.needed != 0 && st.nextIndex < len(f.Parts) && st.EndIndex > len(f.Parts) && f.fedAt+media.MaxSegmentDuration-f.Info.Duration+job.PartResultTimeout > w.stopAt {
+			s.shortenStream(st, len(f.Parts))
+		}
+	}
+}

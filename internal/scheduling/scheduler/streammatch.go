@@ -1,0 +1,273 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// The costs of a streamPlan are shares of extra work; journal/streams.md has their effects.
+const (
+	// streamDelayCost is that of one second between a part's save and its result, which viewers wait for.
+	streamDelayCost = 0.5
+	// cutSeconds is the media whose work stands for the end of a stream before its segment's: an IDR picture and an encoder's start.
+	cutSeconds = 0.25
+	// slowdownCost is that of sharing a core with a bundle that was sized for all of it.
+	slowdownCost = 0.1
+	// streamWorkMargin covers the variation of a part's work.
+	streamWorkMargin = 1.1
+	// maxStreamTransferTime bounds the assumed time of a part's transfer. The learned ones are those of whole slices.
+	maxStreamTransferTime = 100 * time.Millisecond
+	// minPartWait is the time to its deadline below which a part without a worker is given up for the later ones.
+	minPartWait = job.PartResultTimeout / 2
+	// bestFitLoad is the load from which the slowest workers that can keep up with a source are searched.
+	bestFitLoad = 0.8
+	// maxExhaustiveCount is the size of a pool all of whose workers are sized for a stream.
+	maxExhaustiveCount = 4 * maxCandidateCount
+)
+
+// streamPlan is one way to run missing parts on one worker.
+type streamPlan struct {
+	job.Stream
+	worker     *worker // Nil if there is no plan.
+	load, cost float64
+}
+
+// matchFeeds gives the missing parts to workers, the lowest renditions first. It precedes matchJobs, since a part has less time.
+func (s *Scheduler) matchFeeds() {
+	b := &s.budgets.streams
+	if len(s.feedQueue) == 0 || !b.refill(s.now) {
+		return
+	}
+	for _, renditions := range [...]job.RenditionSet{job.LowestRendition, ^job.LowestRendition} {
+		for _, f := range s.feedQueue {
+			b.spendSteps(visitSteps)
+			for f.pending&renditions != 0 && s.now >= f.retryAt && !b.isExhausted() {
+				if !s.matchFeed(f, b) {
+					f.retryAt = s.now + time.Duration(len(s.feedQueue))*rematchDelay
+				}
+			}
+		}
+	}
+	s.feedQueue = slices.DeleteFunc(s.feedQueue, func(f *feed) bool {
+		if f.isQueued = f.pending != 0; !f.isQueued && f.previous != nil {
+			s.endReservations(f.previous)
+		}
+		return !f.isQueued
+	})
+}
+
+func (s *Scheduler) endReservations(f *feed) {
+	for _, st := range slices.Backward(f.streams) {
+		if st.isSucceeded = true; st.needed == 0 {
+			s.removeStream(st)
+		}
+	}
+}
+
+// matchFeed starts a stream with the lowest pending job, or gives up that job's first missing part. It returns false if it must wait.
+func (s *Scheduler) matchFeed(f *feed, b *budget) bool {
+	lowest := f.pending.GetFirst()
+	run := job.Stream{FirstIndex: f.missing[lowest].getFirst()}
+	for rendition := range f.pending.All() {
+		// Under an overload of the lowest rendition, the others would keep slots from its bundles.
+		if f.missing[rendition].getFirst() == run.FirstIndex && (rendition == 0 || len(s.queue) == 0 || !s.isLowestOverloaded) {
+			run.Renditions |= job.NewRenditionSet(rendition)
+		}
+	}
+	var best streamPlan
+	var candidates []*worker
+	if run.Renditions != 0 {
+		candidates = s.listStreamCandidates(f, run.Renditions)
+	}
+	for _, w := range candidates {
+		best = selectPlan(best, s.planStream(f, run, w))
+	}
+	b.spendSteps(sizingSteps * max(1, len(candidates)))
+	isUrgent := f.getCutoff(run.FirstIndex, job.NewRenditionSet(lowest))-s.now < minPartWait
+	if best.worker == nil && isUrgent {
+		s.abandonPart(f, lowest, run.FirstIndex)
+		s.updateFeed(f)
+		return true
+	}
+	if best.worker == nil && lowest == 0 { // The estimates may be wrong, and only an attempt corrects them.
+		for run.Renditions = job.LowestRendition; len(candidates) > 0; candidates = candidates[1:] {
+			best = selectPlan(best, s.planRenditions(f, run, candidates[0], maxJobLifetime))
+		}
+	}
+	if best.worker != nil {
+		s.startStream(f, &best)
+	}
+	return best.worker != nil
+}
+
+func selectPlan(a, b streamPlan) streamPlan {
+	if a.worker == nil || b.worker != nil && b.cost < a.cost {
+		return b
+	}
+	return a
+}
+
+// listStreamCandidates returns the workers of the previous segment, some that fit the work closely, the fastest available
+// ones, and some in turn, which may be busy. The slice is valid until the next call.
+func (s *Scheduler) listStreamCandidates(f *feed, renditions job.RenditionSet) []*worker {
+	candidates := s.candidateBuffer[:0]
+	addCandidate := func(w *worker) {
+		isStreaming := slices.ContainsFunc(f.streams, func(st *stream) bool { return st.worker == w && st.isLate })
+		hasFailed := slices.Contains(f.failedWorkers, w.id) && len(f.failedWorkers) < len(s.workers)
+		if w.canStream && w.isUsable(s.now) && !w.isOnTrial && w.liveness == responsive && !isStreaming && !hasFailed && !slices.Contains(candidates, w) {
+			candidates = append(candidates, w)
+		}
+	}
+	if f.previous != nil {
+		for _, st := range f.previous.streams {
+			addCandidate(st.worker)
+		}
+	}
+	turnCount := len(s.workers)
+	if turnCount > maxExhaustiveCount {
+		turnCount = maxCandidateCount
+		for _, bucket := range [...]int{computeBucket(s.estimateStreamWork(f, renditions) / bestFitLoad), probeBucket - 1} {
+			count := 0
+			for w := range s.available.iterateDownward(bucket) {
+				if count++; count > maxCandidateCount {
+					break
+				}
+				addCandidate(w)
+			}
+		}
+	}
+	for range turnCount {
+		s.streamCursor = (s.streamCursor + 1) % len(s.workers)
+		addCandidate(s.workers[s.streamCursor])
+	}
+	s.candidateBuffer = candidates
+	return candidates
+}
+
+// estimateStreamWork returns the work of one second of media.
+func (s *Scheduler) estimateStreamWork(f *feed, renditions job.RenditionSet) float64 {
+	u := f.measureUsage(renditions)
+	return s.model.costs.computeWork(&u) * f.content.factor
+}
+
+// planStream returns the best plan on w for as many of the run's renditions, from the lowest, as are worth it.
+func (s *Scheduler) planStream(f *feed, run job.Stream, w *worker) (best streamPlan) {
+	omittedCost := omissionCost + s.estimateStreamWork(f, 0)/s.estimateStreamWork(f, run.Renditions)
+	for all := run.Renditions; run.Renditions != 0; run.Renditions &^= job.NewRenditionSet(run.Renditions.GetLast()) {
+		planned := s.planRenditions(f, run, w, 0)
+		if planned.worker != nil && run.Renditions != all { // The rest is better off without the small renditions.
+			planned.cost += omittedCost * (1 + float64((all&^run.Renditions).Count()-1)/2)
+		}
+		best = selectPlan(best, planned)
+	}
+	if best.worker != nil {
+		slotCount, otherLoad := w.getUsableSlots(), w.streamLoad-w.sumLoads(f.previous)
+		stranded := countBlockedSlots(slotCount, otherLoad+best.load) - countBlockedSlots(slotCount, otherLoad) - best.load
+		best.cost += max(0, stranded) / best.load
+	}
+	return best
+}
+
+// sumLoads returns the load of the worker's streams of f.
+func (w *worker) sumLoads(f *feed) (load float64) {
+	for _, st := range w.streams {
+		if st.feed == f {
+			load += st.load
+		}
+	}
+	return load
+}
+
+// planRenditions chooses the threads and the end of a stream of the run's renditions. Each part must meet its deadline within tolerance.
+func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance time.Duration) (best streamPlan) {
+	run.EndIndex = media.MaxPartCount
+	for rendition := range run.Renditions.All() {
+		run.EndIndex = min(run.EndIndex, (^f.missing[rendition] &^ newPartMask(0, run.FirstIndex)).getFirst())
+	}
+	if run.Renditions.Contains(0) && (f.lostCount > 0 || run.FirstIndex > 0) {
+		tolerance += job.LowestPartGrace
+	}
+	work, speed := s.estimateStreamWork(f, run.Renditions), s.getSpeed(w)
+	timing := streamTiming{feed: f, tolerance: tolerance - s.tuning.DeadlineMargin, decodeShare: s.estimateStreamWork(f, 0) / work, hasSpareWorkers: s.available.workerCount > 1}
+	timing.transferTime = min(max(w.fetchTime, w.uploadTime), maxStreamTransferTime)
+	freeSlots, bundleThreads := float64(w.getUsableSlots())-w.streamLoad+w.sumLoads(f.previous), w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)
+	for run.Threads = 1; run.Threads <= min(w.getUsableSlots(), s.tuning.MaxThreads); run.Threads++ {
+		threads := float64(run.Threads)
+		// Beside other streams that fill its slots, a stream still gets an equal share.
+		share := min(1, max(freeSlots, threads/(1+w.streamLoad)/2)/(threads+float64(bundleThreads)))
+		timing.partTime = toDuration(streamWorkMargin * work * f.getPartDuration().Seconds() / (speed * speedups[run.Threads] * share))
+		timing.startsAt = max(s.now, w.estimateStreamEnd(f.previous, timing.partTime))
+		planned := streamPlan{Stream: run, worker: w, load: min(threads, work/speed*threads/speedups[run.Threads])}
+		if planned.EndIndex, planned.cost = timing.selectEnd(run); planned.EndIndex == run.FirstIndex {
+			continue
+		}
+		if planned.cost += threads/speedups[run.Threads] - 1; share < 1 && bundleThreads > 0 {
+			planned.cost += slowdownCost
+		}
+		best = selectPlan(best, planned)
+	}
+	return best
+}
+
+// estimateStreamEnd returns when the worker will have delivered the saved parts of f, or 0.
+func (w *worker) estimateStreamEnd(f *feed, partTime time.Duration) (end time.Duration) {
+	for _, st := range w.streams {
+		if st.feed == f && st.needed != 0 {
+			end = max(end, st.deliveredAt+partTime*time.Duration(min(st.EndIndex, len(f.Parts))-st.nextIndex))
+		}
+	}
+	return end
+}
+
+// streamTiming predicts when a stream delivers each part.
+type streamTiming struct {
+	feed                                        *feed
+	startsAt, partTime, transferTime, tolerance time.Duration
+	decodeShare                                 float64 // Of the stream's work.
+	// hasSpareWorkers is set if the parts after an early end would run beside this stream, and not after it.
+	hasSpareWorkers bool
+}
+
+// selectEnd returns the end with the least cost among those up to which every part is in time, or run.FirstIndex.
+// A worker that is slower than the source thereby gets one GOP, or less, and the next worker the following one.
+func (t *streamTiming) selectEnd(run job.Stream) (endIndex int, leastCost float64) {
+	f, duration := t.feed, t.feed.getPartDuration()
+	expectedCount := len(f.Parts)
+	if !f.IsComplete {
+		expectedCount = max(expectedCount+1, int((media.TargetDuration+duration/2)/duration))
+	}
+	getSaveTime := func(index int) time.Duration { return f.fedAt + duration*time.Duration(max(0, index+1-len(f.Parts))) }
+	heldTime := time.Duration(job.LookaheadShare * float64(t.partTime))
+	end := t.startsAt + time.Duration(f.estimatePreroll(run.FirstIndex)/duration.Seconds()*t.decodeShare*float64(t.partTime))
+	endIndex, leastCost = run.FirstIndex, math.Inf(1)
+	var deadline, maxDelay time.Duration
+	for index, lastIndex := run.FirstIndex, min(run.EndIndex, expectedCount)-1; index <= lastIndex; index++ {
+		if deadline = max(deadline+duration*3/4, getSaveTime(index)+job.PartResultTimeout); index < len(f.Parts) {
+			deadline = f.Deadlines[index]
+		}
+		end = max(end, getSaveTime(index)) + t.partTime
+		if end+2*t.transferTime > deadline+t.tolerance {
+			break
+		}
+		cost, cutIndex := streamDelayCost*max(maxDelay, end-getSaveTime(index)).Seconds(), run.EndIndex
+		if index < lastIndex {
+			cutIndex = index + 1
+			cost += (cutSeconds + t.decodeShare*f.estimatePreroll(cutIndex)) / (duration.Seconds() * float64(cutIndex-run.FirstIndex))
+			if !t.hasSpareWorkers {
+				cost += float64(lastIndex - index)
+			}
+		}
+		if cost <= leastCost {
+			endIndex, leastCost = cutIndex, cost
+		}
+		if end = max(end, getSaveTime(index+1)+heldTime); end+2*t.transferTime > deadline+t.tolerance {
+			break
+		}
+		maxDelay = max(maxDelay, end-getSaveTime(index))
+	}
+	return endIndex, leastCost
+}
