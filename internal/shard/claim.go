@@ -168,7 +168,7 @@ func (m *Manager) serveShard(s *shard, previousOwner cluster.ServerID, isFailove
 		if isFailover && previousOwner != view.Self {
 			state.log.RecordServerFailure(uint32(previousOwner), now)
 		}
-		m.resumeFeeds(state)
+		m.resumeFeeds(s, state)
 		if m.failures[s.index].Load() == nil {
 			state.log.ResumeSilence(now, timing.Failover, m.getServedTime)
 		}

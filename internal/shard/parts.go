@@ -15,35 +15,32 @@ import (
 func (m *Manager) feedJobs(s *shard, record *timeline.Record) {
 	if record.Kind == timeline.KindPart || record.Kind == timeline.KindSource {
 		if feed, exists := s.channels[record.Channel].log.GetFeed(record.Sequence); exists {
+			feed.Epoch = s.epoch
 			m.options.Dispatcher.FeedSegment(feed)
 		}
 	}
 }
 
 // resumeFeeds follows the recovery of a channel.
-func (m *Manager) resumeFeeds(state *channelState) {
+func (m *Manager) resumeFeeds(s *shard, state *channelState) {
 	for _, feed := range state.log.ListFeeds() {
+		feed.Epoch = s.epoch
 		m.options.Dispatcher.FeedSegment(feed)
 	}
 }
 
-// AcceptPartResults offers the parts that an attempt has stored so far of some renditions of one segment, and returns
-// the renditions whose further parts would be refused. It does not wait for the commit.
-func (m *Manager) AcceptPartResults(results []job.PartResult) (closed job.RenditionSet, err error) {
-	for _, result := range results {
-		err := m.useJobChannel(result.ID, func(s *shard, state *channelState) error {
-			if result.Object.Revision < s.head.floor {
-				return fmt.Errorf("%w: %w", job.ErrClosed, timeline.ErrStaleObject)
+// AcceptPartResults offers the parts that an attempt has stored so far of some renditions of one segment. It does not wait for the commit.
+func (m *Manager) AcceptPartResults(results []job.PartResult) (receipt job.PartReceipt, err error) {
+	err = m.useJobChannel(results[0].ID, func(s *shard, state *channelState) error {
+		for _, result := range results {
+			if result.Epoch == s.epoch && (result.Object.Revision < s.head.floor || state.log.AcceptPartResult(result) != nil) {
+				receipt.Closed |= job.NewRenditionSet(result.ID.Rendition)
 			}
-			return state.log.AcceptPartResult(result)
-		})
-		if errors.Is(err, job.ErrClosed) {
-			closed |= job.NewRenditionSet(result.ID.Rendition)
-		} else if err != nil {
-			return 0, err
 		}
-	}
-	return closed, nil
+		receipt.NextIndex = state.log.CountVariantParts(results[0].ID.Sequence)
+		return nil
+	})
+	return receipt, err
 }
 
 // PartQuery selects a part.

@@ -36,11 +36,11 @@ func TestSuccessorResumesTheFeedOfAnOpenSegment(t *testing.T) {
 		}
 		deliverParts := func(feed job.Feed) {
 			for rendition := range feed.Outputs {
-				result := job.PartResult{ID: job.ID{Channel: 1, Sequence: feed.Sequence, Rendition: rendition}, Object: c.newRef(1, 7), Sizes: slices.Repeat([]int{10}, len(feed.Parts))}
+				result := job.PartResult{ID: job.ID{Channel: 1, Sequence: feed.Sequence, Rendition: rendition}, Epoch: feed.Epoch, Object: c.newRef(1, 7), Sizes: slices.Repeat([]int{10}, len(feed.Parts))}
 				result.Object.Size = 10 * len(feed.Parts)
 				require.True(t, c.tryServers(t.Context(), func(_ context.Context, s *testServer) bool {
-					closed, err := s.AcceptPartResults([]job.PartResult{result})
-					return err == nil && closed == 0
+					receipt, err := s.AcceptPartResults([]job.PartResult{result})
+					return err == nil && receipt.Closed == 0
 				}))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
@@ -28,6 +29,14 @@ func (c *Channel) ListFeeds() (feeds []job.Feed) {
 		}
 	}
 	return feeds
+}
+
+// CountVariantParts returns job.Feed.NextIndex, or media.MaxPartCount if the segment takes no parts.
+func (c *Channel) CountVariantParts(sequence int64) int {
+	if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
+		return source.variants.getCount()
+	}
+	return media.MaxPartCount
 }
 
 // AcceptPartResult keeps a result until its parts are decided. It is not stored before that, so an attempt repeats its

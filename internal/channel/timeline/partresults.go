@@ -121,15 +121,16 @@ func (r *renditionParts) canCommit(result job.PartResult) bool {
 	return run.FirstIndex == result.FirstIndex && slices.Equal(run.Sizes[:commonCount], result.Sizes[:commonCount])
 }
 
-// findResult returns the decision for an accepted result of the next part. The running attempt precedes a new one.
+// findResult returns the decision for an accepted result of the next part. The running attempt precedes a new
+// one, and among those the one with the most parts: the other's later parts are then of no use.
 func (r *renditionParts) findResult(rendition int) (decision partDecision, isFound bool) {
-	index, run := len(r.suppliers), r.findOpenRun()
+	index, run, maxCount := len(r.suppliers), r.findOpenRun(), 0
 	for _, result := range r.accepted {
 		switch offset := index - result.FirstIndex; {
 		case run != nil && run.AttemptID == result.AttemptID && offset < len(result.Sizes):
 			return partDecision{supplier: rendition, object: result.Object, size: result.Sizes[offset]}, true
-		case offset == 0 && !isFound:
-			result.Sizes = result.Sizes[:1:1]
+		case offset == 0 && len(result.Sizes) > maxCount:
+			maxCount, result.Sizes = len(result.Sizes), result.Sizes[:1:1]
 			decision, isFound = partDecision{supplier: rendition, firstResult: &result}, true
 		}
 	}

@@ -186,8 +186,8 @@ func (c *testCluster) AcceptResult(_ context.Context, result job.Result) error {
 	return err
 }
 
-func (c *testCluster) AcceptPartResults(context.Context, []job.PartResult) (job.RenditionSet, error) {
-	return 0, nil
+func (c *testCluster) AcceptPartResults(context.Context, []job.PartResult) (job.PartReceipt, error) {
+	return job.PartReceipt{}, nil
 }
 
 func (c *testCluster) RejectInput(_ context.Context, id job.ID) error {

@@ -44,14 +44,17 @@ type Dispatcher struct {
 	trackerMutex sync.Mutex
 	tracker      *shedding.Tracker
 
-	mutex              postingMutex // Guards all fields below. Read the clock after locking, so that it never decreases.
-	scheduler          *scheduler.Scheduler
-	held               heldSlices
-	verification       *verification.Policy
-	dueChecks          []dueCheck
-	feeds              map[job.SegmentID]*feed
-	dueFeeds           []*feed
-	runs               map[job.StreamID]*streamRun
+	mutex            postingMutex // Guards all fields below. Read the clock after locking, so that it never decreases.
+	scheduler        *scheduler.Scheduler
+	held             heldSlices
+	verification     *verification.Policy
+	dueChecks        []dueCheck
+	feeds            map[job.SegmentID]*feed
+	dueFeeds         []*feed
+	runs             map[job.StreamID]*streamRun
+	releasedChannels map[channel.ID]bool
+	// dueRuns have not been started, and the results of dueOffers must be offered to a new owner.
+	dueOffers          []*streamRun
 	dueRuns            []*streamRun
 	dueTrials          []*session
 	trialJobs          trialJobs
@@ -99,6 +102,7 @@ func New(options Options) (*Dispatcher, error) {
 		sessionsByIdentity: make(map[workerproto.Identity]*session),
 		feeds:              make(map[job.SegmentID]*feed),
 		runs:               make(map[job.StreamID]*streamRun),
+		releasedChannels:   make(map[channel.ID]bool),
 		transferCounts:     make(map[transferKey]int),
 		trialJobs:          trialJobs{latest: make(map[channel.ID]job.Job)},
 		quarantine:         quarantine{endTimes: make(map[WorkerName]time.Duration)},
@@ -135,14 +139,10 @@ func (d *Dispatcher) Run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			d.poller.Poll() // Heartbeats have no effect between ticks, so they need no wake-ups of their own.
-			rejected, runs := d.runScheduler()
-			for _, id := range rejected {
+			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
 			}
-			for _, run := range runs {
-				routines.Go(func() { d.runFeeder(ctx, run) })
-				routines.Go(func() { d.runPublisher(ctx, run) })
-			}
+			d.startDueRuns(ctx, &routines)
 			checks, trials := d.takeDueChecks()
 			for _, s := range trials {
 				routines.Go(func() { d.runTrials(ctx, s) })
@@ -180,6 +180,7 @@ func (d *Dispatcher) RemoveChannel(id channel.ID) {
 
 // ReleaseChannel counts the demand of a channel whose shard has moved only until its next segment is due.
 func (d *Dispatcher) ReleaseChannel(id channel.ID) {
+	d.mutex.post(func() { d.releasedChannels[id] = true })
 	d.trackerMutex.Lock()
 	defer d.trackerMutex.Unlock()
 	d.tracker.ReleaseChannel(id)
@@ -201,12 +202,12 @@ func (d *Dispatcher) CloseJob(id job.ID) {
 	})
 }
 
-// runScheduler advances the scheduler and returns the jobs whose input it has rejected, and the streams to start.
-func (d *Dispatcher) runScheduler() (rejected []job.ID, runs []*streamRun) {
+// runScheduler advances the scheduler and returns the jobs whose input it has rejected.
+func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
-	if d.delegation.target.ID == 0 {
+	if d.dropReleasedFeeds(now); d.delegation.target.ID == 0 {
 		for _, update := range d.takeDueFeeds() {
 			d.scheduler.FeedSegment(now, update)
 		}
@@ -238,8 +239,7 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID, runs []*streamRun) {
 			s.startFlush()
 		}
 	}
-	runs, d.dueRuns = d.dueRuns, nil
-	return rejected, runs
+	return rejected
 }
 
 // findWorker returns the ID of a worker that is attached, or 0. The caller holds the mutex.

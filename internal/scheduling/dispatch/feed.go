@@ -23,7 +23,7 @@ type feed struct {
 	parts chan []sourcePart
 
 	// Dispatcher.mutex guards these fields.
-	runs []*streamRun
+	runs []*streamRun // Ended ones included, whose results a new owner may lack.
 	// isOwn is set if this server owns the channel, and isScheduled once its scheduler or its delegate has the latest state.
 	isOwn, isScheduled bool
 }
@@ -39,6 +39,7 @@ type sourcePart struct {
 // FeedSegment opens or updates the jobs of a segment whose renditions have parts.
 func (d *Dispatcher) FeedSegment(update job.Feed) {
 	d.mutex.post(func() {
+		delete(d.releasedChannels, update.Channel)
 		if f := d.updateFeed(update); f != nil {
 			f.isOwn, f.isScheduled = true, false
 			d.dueFeeds = append(d.dueFeeds, f)
@@ -57,9 +58,11 @@ func (d *Dispatcher) updateFeed(update job.Feed) *feed {
 		f.parts <- nil
 		d.feeds[update.SegmentID] = f
 	}
-	f.latest.Store(&update)
+	previous := f.latest.Swap(&update)
 	for _, run := range f.runs {
-		notify.Send(run.changed)
+		if notify.Send(run.changed); previous.Epoch != update.Epoch {
+			d.dueOffers = append(d.dueOffers, run)
+		}
 	}
 	if update.IsComplete {
 		d.trialJobs.latest[update.Channel] = job.Job{
@@ -82,11 +85,29 @@ func (d *Dispatcher) takeDueFeeds() (updates []job.Feed) {
 
 // recallFeeds is scheduler.RecallJobs for the feeds. The caller holds the mutex.
 func (d *Dispatcher) recallFeeds() {
-	for _, f := range d.feeds {
+	for id, f := range d.feeds {
 		if f.isOwn && f.isScheduled {
 			f.isScheduled, d.dueFeeds = false, append(d.dueFeeds, f)
+			d.scheduler.DropFeed(monotonic.Now(), id)
 		}
 	}
+}
+
+// dropReleasedFeeds ends the streams of the channels whose shards have moved, unless their new owner will
+// delegate them to this server. The caller holds the mutex.
+func (d *Dispatcher) dropReleasedFeeds(now time.Duration) {
+	if len(d.releasedChannels) == 0 {
+		return
+	}
+	isSole := d.getAssignment().IsSole
+	for id, f := range d.feeds {
+		if f.isOwn && d.releasedChannels[id.Channel] {
+			if f.isOwn, f.isScheduled = false, true; !isSole {
+				d.scheduler.DropFeed(now, id)
+			}
+		}
+	}
+	clear(d.releasedChannels)
 }
 
 // removeExpiredFeeds requires the mutex.

@@ -50,8 +50,7 @@ type JobOwner interface {
 	GetOwner(id channel.ID) cluster.ServerID
 	CheckJob(ctx context.Context, id job.ID) error
 	AcceptResult(ctx context.Context, result job.Result) error
-	// AcceptPartResults takes results of one segment, and returns the renditions whose further parts would be refused.
-	AcceptPartResults(ctx context.Context, results []job.PartResult) (closed job.RenditionSet, err error)
+	AcceptPartResults(ctx context.Context, results []job.PartResult) (job.PartReceipt, error)
 	RejectInput(ctx context.Context, id job.ID) error
 }
 

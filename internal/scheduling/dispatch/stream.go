@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +30,8 @@ type streamRun struct {
 	// opened has the source parts up to the last one that has been sent, and sentEnd is the index after that.
 	opened  atomic.Pointer[[]sourcePart]
 	sentEnd atomic.Int64
+	// stored has the newest result of each rendition that has been stored.
+	stored  atomic.Pointer[[]job.PartResult]
 	changed chan struct{} // Signals a change of the feed or of endIndex.
 	// delivered has room for a whole segment. It is closed with ended, once the scheduler takes no further part.
 	delivered chan deliveredPart
@@ -78,10 +80,22 @@ func (d *Dispatcher) addRun(s *session, stream job.Stream) *streamRun {
 	return run
 }
 
+func (d *Dispatcher) startDueRuns(ctx context.Context, routines *sync.WaitGroup) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, run := range d.dueRuns {
+		routines.Go(func() { d.runFeeder(ctx, run) })
+		routines.Go(func() { d.runPublisher(ctx, run) })
+	}
+	for _, run := range d.dueOffers {
+		routines.Go(func() { d.offerResults(ctx, run) })
+	}
+	d.dueRuns, d.dueOffers = nil, nil
+}
+
 // endRun lets the parts that the scheduler has taken be published. The caller holds the mutex.
 func (d *Dispatcher) endRun(run *streamRun) {
 	delete(d.runs, run.stream.ID)
-	run.feed.runs = slices.DeleteFunc(run.feed.runs, func(other *streamRun) bool { return other == run })
 	close(run.delivered)
 	close(run.ended)
 }
@@ -90,7 +104,8 @@ func (d *Dispatcher) endRun(run *streamRun) {
 func (d *Dispatcher) runFeeder(ctx context.Context, run *streamRun) {
 	hasSentLast, err := d.sendParts(ctx, run)
 	if err != nil {
-		d.abortRun(run, err)
+		d.logger.Debug("feeding a stream failed", "bundle", run.lease.Bundle, "error", err)
+		d.mutex.post(func() { d.refuseParts(run, run.stream.Renditions, run.nextIndex) })
 	}
 	select {
 	case <-run.ended:
@@ -153,14 +168,11 @@ func (s *session) expectResults(outputs []media.Output, sourceSize int) {
 	s.stream.SetMaxReceiveSize(int64(s.maxMessageSize))
 }
 
-// abortRun ends a stream for a cause that is not its worker's.
-func (d *Dispatcher) abortRun(run *streamRun, cause error) {
-	d.logger.Debug("stream aborted", "bundle", run.lease.Bundle, "error", cause)
-	d.refuseRenditions(run, run.stream.Renditions)
-}
-
-func (d *Dispatcher) refuseRenditions(run *streamRun, renditions job.RenditionSet) {
-	d.mutex.post(func() { d.scheduler.RefuseStream(monotonic.Now(), run.stream.ID, renditions) })
+// refuseParts tells the scheduler that the renditions will not be listed from the part at index on. The caller holds the mutex.
+func (d *Dispatcher) refuseParts(run *streamRun, renditions job.RenditionSet, index int) {
+	refused := run.stream
+	refused.Renditions, refused.EndIndex = renditions, run.nextIndex
+	d.scheduler.RefuseStream(monotonic.Now(), refused, index)
 }
 
 // recordStreamOutput ignores a message for a stream that has ended. The caller holds the mutex.

@@ -55,7 +55,7 @@ func (d *Dispatcher) runPublisher(ctx context.Context, run *streamRun) {
 			batch = append(batch, <-run.delivered)
 		}
 		if err := d.publishParts(ctx, p, batch); err != nil {
-			d.failRun(run, err)
+			d.failRun(run, batch[0].index, err)
 			return
 		}
 	}
@@ -79,22 +79,37 @@ func (d *Dispatcher) publishParts(ctx context.Context, p *publisher, batch []del
 	if err != nil {
 		return fmt.Errorf("store a part: %s", err.Error()) // Not wrapped: it is no fault of the worker.
 	}
-	var offered []job.PartResult
-	for track, size := range sizes {
-		if size > 0 {
-			p.results[track].Object = p.chain.GetTrackRef(track)
-			offered = append(offered, p.results[track])
-		}
+	for track := range p.results {
+		p.results[track].Object = p.chain.GetTrackRef(track)
 	}
-	closed, err := d.owner.AcceptPartResults(ctx, offered)
-	if err != nil {
-		return fmt.Errorf("offer a part: %s", err.Error())
-	}
-	if p.open &^= closed; closed != 0 {
-		d.metrics.results.WithLabelValues("closed").Add(float64(closed.Count()))
-		d.refuseRenditions(p.run, closed)
-	}
+	p.run.stored.Store(new(slices.DeleteFunc(slices.Clone(p.results), func(result job.PartResult) bool {
+		return len(result.Sizes) == 0 || !p.open.Contains(result.ID.Rendition)
+	})))
+	p.open &^= d.offerResults(ctx, p.run)
 	return nil
+}
+
+// offerResults offers what a stream has stored, and returns the renditions that the owner has closed.
+// A later offer makes up for a failed one, and a new owner gets another.
+func (d *Dispatcher) offerResults(ctx context.Context, run *streamRun) job.RenditionSet {
+	stored := run.stored.Load()
+	if stored == nil {
+		return 0
+	}
+	results, epoch := slices.Clone(*stored), run.feed.latest.Load().Epoch
+	for index := range results {
+		results[index].Epoch = epoch
+	}
+	receipt, err := d.owner.AcceptPartResults(ctx, results)
+	if errors.Is(err, job.ErrClosed) {
+		receipt = job.PartReceipt{Closed: run.stream.Renditions, NextIndex: media.MaxPartCount}
+	} else if err != nil {
+		d.logger.Debug("offering a part failed", "bundle", run.lease.Bundle, "error", err)
+	}
+	if receipt.Closed != 0 {
+		d.mutex.post(func() { d.refuseParts(run, receipt.Closed, receipt.NextIndex) })
+	}
+	return receipt.Closed
 }
 
 // muxParts appends the bytes to publish of each track in turn, and returns their sizes.
@@ -123,18 +138,19 @@ func (p *publisher) muxParts(data []byte, batch []deliveredPart) (_ []byte, size
 	return data, sizes, nil
 }
 
-// failRun ends a stream whose part could not be published.
-func (d *Dispatcher) failRun(run *streamRun, cause error) {
+// failRun ends a stream whose part at index could not be published.
+func (d *Dispatcher) failRun(run *streamRun, index int, cause error) {
 	_, outcome := classifyError(cause)
 	d.metrics.results.WithLabelValues(outcome).Inc()
-	switch {
-	case errors.Is(cause, replica.ErrInvalid):
-		d.mutex.post(func() { d.quarantineWorker(run.session.identity, cause) })
-	case errors.Is(cause, encoder.ErrOversized):
-		d.mutex.post(func() { d.scheduler.FailStream(monotonic.Now(), run.stream.ID, scheduler.FailureInput) })
-	default:
-		d.abortRun(run, cause)
-	}
+	d.logger.Debug("publishing a part failed", "bundle", run.lease.Bundle, "part", index, "error", cause)
+	d.mutex.post(func() {
+		if errors.Is(cause, replica.ErrInvalid) {
+			d.quarantineWorker(run.session.identity, cause)
+		} else if errors.Is(cause, encoder.ErrOversized) {
+			d.scheduler.FailStream(monotonic.Now(), run.stream.ID, scheduler.FailureInput)
+		}
+		d.refuseParts(run, run.stream.Renditions, index)
+	})
 }
 
 // queueStreamCheck offers one rendition of an ended stream to the policy, as a segment that consists of its parts.

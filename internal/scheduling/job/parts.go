@@ -10,6 +10,8 @@ import (
 // Feed is the state of a segment whose jobs deliver a result for each part. Each Feed of a segment replaces the previous one.
 type Feed struct {
 	SegmentID
+	// Epoch is that of the shard's owner, which has none of the results that its predecessor had not committed.
+	Epoch int64
 	// Source and Info cover the saved parts. IsComplete is set if no more will follow.
 	Source     object.Ref
 	Info       media.SegmentInfo
@@ -28,13 +30,15 @@ type Feed struct {
 
 // Precedes reports whether f is an earlier state of the segment than other.
 func (f *Feed) Precedes(other *Feed) bool {
-	return len(f.Parts) < len(other.Parts) || other.IsComplete && !f.IsComplete
+	return f.Epoch < other.Epoch || len(f.Parts) < len(other.Parts) || other.IsComplete && !f.IsComplete
 }
 
 // PartResult is all that one attempt has stored of a rendition so far, so a later one replaces a lost or delayed one.
 // The attempt's first part starts with an IDR picture, and each has the timestamps and the layout of the source's part.
 type PartResult struct {
 	ID ID
+	// Epoch is that of the latest Feed. An owner ignores another one, whose scheduler would compete with its own.
+	Epoch int64
 	// AttemptID is unique among the job's attempts. All results with one AttemptID extend the same bytes.
 	AttemptID  uint64
 	FirstIndex int
@@ -42,4 +46,11 @@ type PartResult struct {
 	// Object is durable on two servers. From the second part on it is a chained Ref.
 	Object       object.Ref
 	Pool, Worker string
+}
+
+// PartReceipt is the owner's answer to some results of one segment.
+type PartReceipt struct {
+	// Closed are the renditions whose results, and further parts, are refused.
+	Closed    RenditionSet
+	NextIndex int // As in Feed.
 }

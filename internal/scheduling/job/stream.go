@@ -16,7 +16,8 @@ const (
 	// MaxSourceStall is how much later than its deadline a part may be decided, because the next one is late.
 	MaxSourceStall = 2500 * time.Millisecond
 	// LowestPartGrace is the further time for the lowest rendition, whose fallback stalls the viewers with slow links.
-	LowestPartGrace = 500 * time.Millisecond
+	// It covers the loss of the server that has the workers.
+	LowestPartGrace = time.Second
 )
 
 // StreamID names a Stream among those of one scheduler. It is never 0 and never reused.

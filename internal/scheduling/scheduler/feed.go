@@ -75,6 +75,19 @@ func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
 	s.updateFeed(f)
 }
 
+// DropFeed cancels the streams of a segment that another server schedules from now on.
+func (s *Scheduler) DropFeed(now time.Duration, id job.SegmentID) {
+	s.advanceClock(now)
+	if f := s.feeds[id]; f != nil {
+		f.overdueCount = media.MaxPartCount
+		for _, st := range slices.Backward(f.streams) {
+			s.cancelStream(st)
+		}
+		s.updateFeed(f)
+		delete(s.feeds, id)
+	}
+}
+
 // HasFeed reports whether a segment's parts may still need a stream.
 func (s *Scheduler) HasFeed(id job.SegmentID) bool { return s.feeds[id] != nil }
 
@@ -128,8 +141,10 @@ func (s *Scheduler) reviewFeeds() {
 			s.updateFeed(f)
 		}
 		isExpired := f.overdueCount >= len(f.Parts) && len(f.streams) == 0
-		if isExpired {
+		if isExpired && s.feeds[f.SegmentID] == f {
 			delete(s.feeds, f.SegmentID)
+		}
+		if isExpired {
 			f.previous = nil
 		}
 		return isExpired

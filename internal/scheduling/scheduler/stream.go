@@ -61,7 +61,7 @@ func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
 }
 
 // RecordStreamPart reports that a stream's next part has arrived after busyTime, and returns the renditions to store and offer
-// to the owner. The first stream to deliver a part keeps that rendition. Unless the others are taken, call RefuseStream or FailStream.
+// to the owner. The first stream to deliver a part keeps that rendition. If that fails, call RefuseStream.
 func (s *Scheduler) RecordStreamPart(now time.Duration, id job.StreamID, busyTime time.Duration) job.RenditionSet {
 	st := s.streams[id]
 	if st == nil || st.needed == 0 || st.nextIndex >= len(st.feed.Parts) {
@@ -109,17 +109,29 @@ func (s *Scheduler) yieldParts(st *stream, renditions job.RenditionSet, index in
 	}
 }
 
-// RefuseStream reports that the owner has closed some renditions of a stream, or that they could not be stored.
-func (s *Scheduler) RefuseStream(now time.Duration, id job.StreamID, renditions job.RenditionSet) {
+// RefuseStream reports that some renditions of a stream, which may have ended, will not be listed from the part at
+// index on: the owner has closed them, or they could not be stored. refused.EndIndex follows the last part that was taken.
+func (s *Scheduler) RefuseStream(now time.Duration, refused job.Stream, index int) {
 	s.advanceClock(now)
-	if st := s.streams[id]; st != nil && st.needed&renditions != 0 {
-		if st.feed.lostCount++; st.needed&^renditions == 0 {
-			s.cancelStream(st)
-		} else {
-			st.needed &^= renditions
-			s.updateFeed(st.feed)
-		}
+	f := s.feeds[refused.SegmentID]
+	if f == nil {
+		return
 	}
+	index = max(index, refused.FirstIndex)
+	for rendition := range refused.Renditions.All() {
+		f.settled[rendition] = f.settled[rendition]&^newPartMask(index, refused.EndIndex) | newPartMask(refused.FirstIndex, index)
+	}
+	st := s.streams[refused.ID]
+	isRunning := st != nil && st.needed&refused.Renditions != 0
+	if isRunning || index < refused.EndIndex {
+		f.lostCount, f.retryAt = f.lostCount+1, 0
+	}
+	if isRunning && st.needed&^refused.Renditions == 0 {
+		s.cancelStream(st)
+	} else if isRunning {
+		st.needed &^= refused.Renditions
+	}
+	s.updateFeed(f)
 }
 
 // FailStream reports that a stream has ended with an error.

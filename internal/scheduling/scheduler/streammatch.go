@@ -15,8 +15,10 @@ const (
 	streamDelayCost = 0.5
 	// cutSeconds is the media whose work stands for the end of a stream before its segment's: an IDR picture and an encoder's start.
 	cutSeconds = 0.25
-	// slowdownCost is that of sharing a core with a bundle that was sized for all of it.
+	// slowdownCost is that of sharing a core with other work, which was sized without the stream.
 	slowdownCost = 0.1
+	// idleStrandedShare is what a stranded rest of a core counts for while many slots are idle.
+	idleStrandedShare = 0.2
 	// streamWorkMargin covers the variation of a part's work.
 	streamWorkMargin = 1.1
 	// maxStreamTransferTime bounds the assumed time of a part's transfer. The learned ones are those of whole slices.
@@ -87,15 +89,18 @@ func (s *Scheduler) matchFeed(f *feed, b *budget) bool {
 		best = selectPlan(best, s.planStream(f, run, w))
 	}
 	b.spendSteps(sizingSteps * max(1, len(candidates)))
-	isUrgent := f.getCutoff(run.FirstIndex, job.NewRenditionSet(lowest))-s.now < minPartWait
-	if best.worker == nil && isUrgent {
+	waitTime := f.getCutoff(run.FirstIndex, job.NewRenditionSet(lowest)) - s.now
+	if best.worker == nil && waitTime < minPartWait && (lowest > 0 || len(candidates) > 0 || waitTime < s.tuning.DeadlineMargin) {
 		s.abandonPart(f, lowest, run.FirstIndex)
 		s.updateFeed(f)
 		return true
 	}
-	if best.worker == nil && lowest == 0 { // The estimates may be wrong, and only an attempt corrects them.
-		for run.Renditions = job.LowestRendition; len(candidates) > 0; candidates = candidates[1:] {
-			best = selectPlan(best, s.planRenditions(f, run, candidates[0], maxJobLifetime))
+	// The estimates may be wrong, and only an attempt corrects them.
+	if run.Renditions = job.NewRenditionSet(lowest); best.worker == nil {
+		for _, w := range candidates {
+			if lowest == 0 || !w.isMeasured() && len(w.attempts)+len(w.streams) == 0 {
+				best = selectPlan(best, s.planRenditions(f, run, w, maxJobLifetime))
+			}
 		}
 	}
 	if best.worker != nil {
@@ -167,6 +172,9 @@ func (s *Scheduler) planStream(f *feed, run job.Stream, w *worker) (best streamP
 	if best.worker != nil {
 		slotCount, otherLoad := w.getUsableSlots(), w.streamLoad-w.sumLoads(f.previous)
 		stranded := countBlockedSlots(slotCount, otherLoad+best.load) - countBlockedSlots(slotCount, otherLoad) - best.load
+		if s.hasIdleSlots {
+			stranded *= idleStrandedShare
+		}
 		best.cost += max(0, stranded) / best.load
 	}
 	return best
@@ -205,7 +213,7 @@ func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance
 		if planned.EndIndex, planned.cost = timing.selectEnd(run); planned.EndIndex == run.FirstIndex {
 			continue
 		}
-		if planned.cost += threads/speedups[run.Threads] - 1; share < 1 && bundleThreads > 0 {
+		if planned.cost += threads/speedups[run.Threads] - 1; share < 1 {
 			planned.cost += slowdownCost
 		}
 		best = selectPlan(best, planned)

@@ -81,10 +81,10 @@ var (
 			return confirmation.FindSource(request.Channel, request.Broadcast, request.Index)
 		},
 	}
-	acceptPartResults = procedure[[]job.PartResult, job.RenditionSet]{
+	acceptPartResults = procedure[[]job.PartResult, job.PartReceipt]{
 		"accept-part-results", failoverTimeout,
 		func(results []job.PartResult) channel.ID { return results[0].ID.Channel },
-		func(_ context.Context, m *shard.Manager, results []job.PartResult) (job.RenditionSet, error) {
+		func(_ context.Context, m *shard.Manager, results []job.PartResult) (job.PartReceipt, error) {
 			return m.AcceptPartResults(results)
 		},
 	}
@@ -161,7 +161,7 @@ func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
 }
 
 // AcceptPartResults is shard.Manager.AcceptPartResults on the owner. results is not empty.
-func (r *Router) AcceptPartResults(ctx context.Context, results []job.PartResult) (closed job.RenditionSet, err error) {
+func (r *Router) AcceptPartResults(ctx context.Context, results []job.PartResult) (job.PartReceipt, error) {
 	return acceptPartResults.call(ctx, r, results)
 }
 
