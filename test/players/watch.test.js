@@ -191,13 +191,54 @@ const cases = {
       await viewer.waitForText(/^Behind$/);
     }));
     await viewers[0].saveScreenshot('behind');
-    assert.equal(await viewers[0].page.evaluate(() => document.querySelector('video').duration), Infinity, 'the controls offer a timeline');
-    await viewers[0].page.getByRole('button', {name: 'Go live'}).click();
+    const changeTime = getUnixTime();
     await viewers[1].selectQuality(lowest.name);
+    await viewers[1].waitForPlayback(6);
+    assert.ok(Math.min(...(await viewers[1].measure(changeTime, broadcaster, source.frameRate)).delays) > 125, 'the change of quality lost the position');
+    await Promise.all(viewers.map((viewer) => viewer.page.getByRole('button', {name: 'Go live'}).click()));
     await sleepSeconds(2);
     const since = getUnixTime();
     await Promise.all(viewers.map((viewer) => viewer.waitForPlayback(6).then(() => requireSmoothPlayback(t, viewer, since, broadcaster))));
     assert.deepEqual((await viewers[1].measure(since)).heights, [lowest.height]);
+  },
+
+  /** A viewer rewinds within the live playlists by keyboard, changes the quality, returns to live, and sees the end in fullscreen. */
+  async controls({cluster, openPage, startFastCluster}) {
+    await startFastCluster();
+    const broadcaster = cluster.startBroadcaster(await prepareSmallSource());
+    await cluster.waitForSegments(7);
+    const viewer = await openPage('viewer', desktop), {page} = viewer;
+    const measureDelay = () => viewer.measureDelay(broadcaster, source.frameRate);
+    const liveDelay = await measureDelay();
+    const shownDelay = Number((await page.getByText(/^Delay/).textContent()).match(/[\d.]+/));
+    assert.ok(Math.abs(shownDelay - liveDelay) < 0.7, `the page shows a delay of ${shownDelay} s, expected ${liveDelay} s`);
+
+    await page.getByLabel('Timeline').focus();
+    await page.keyboard.press('ArrowLeft');
+    await viewer.waitForText(/^0:0[45] behind live$/);
+    await page.getByLabel('Quality').focus();
+    await viewer.selectQuality(lowest.name);
+    await viewer.waitForText(`Playing ${lowest.name} `);
+    const shiftedDelay = await measureDelay();
+    assert.ok(Math.abs(shiftedDelay - liveDelay - 5) < 1, `the delay is ${shiftedDelay} s, expected 5 s more than ${liveDelay} s`);
+    await viewer.saveScreenshot('behind');
+
+    await page.getByRole('button', {name: 'Go live'}).focus();
+    await page.keyboard.press('Enter');
+    await viewer.waitForText(/^Live$/);
+    assert.equal(await viewer.getFocusedID(), 'play');
+    assert.ok(Math.abs(await measureDelay() - liveDelay) < 1);
+
+    await page.keyboard.press('f');
+    await page.waitForFunction(() => document.fullscreenElement?.contains(document.getElementById('notice')));
+    await viewer.saveScreenshot('fullscreen');
+    await page.getByLabel('Quality').focus();
+    broadcaster.kill('SIGINT');
+    await viewer.waitForText('The broadcast has ended. The next');
+    await viewer.saveScreenshot('fullscreen-ended');
+    cluster.startBroadcaster(await prepareSmallSource());
+    await viewer.waitForText(/^Live$/);
+    assert.equal(await viewer.getFocusedID(), 'quality');
   },
 
   /** A link that stops for some seconds in every 24 may cause one stall, but no second. */

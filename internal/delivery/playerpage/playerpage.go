@@ -13,7 +13,7 @@ import (
 )
 
 // contentSecurityPolicy allows blob: for the MediaSource and for hls.js's transmuxing worker.
-const contentSecurityPolicy = "default-src 'self'; media-src 'self' blob:; worker-src blob:; img-src data:; base-uri 'none'"
+const contentSecurityPolicy = "default-src 'self'; media-src 'self' blob:; worker-src blob:; img-src 'self' data:; base-uri 'none'"
 
 //go:embed assets
 var assets embed.FS
@@ -24,7 +24,7 @@ var notFoundPage []byte
 // RegisterRoutes adds /watch/{channel} and its assets. The page is the same for all channels, and
 // uses relative URLs, so that it works behind an edge cache and under a path prefix.
 func RegisterRoutes(router httpapi.Router) {
-	files := httpapi.NewAssets(assets, map[string]string{"Cache-Control": "max-age=300", "Content-Security-Policy": contentSecurityPolicy})
+	files := httpapi.NewAssets(assets, map[string]string{"Cache-Control": "max-age=300", "Referrer-Policy": "no-referrer", "Content-Security-Policy": contentSecurityPolicy})
 	router.HandleFunc("GET /watch/{channel}", requireChannelName(func(w http.ResponseWriter, r *http.Request) { files.ServeFile(w, r, "page.html") }))
 	router.HandleFunc("GET /watch/{channel}/{$}", requireChannelName(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Location", "../"+r.PathValue("channel")) // http.Redirect would drop a path prefix.

@@ -63,6 +63,17 @@ export class WatchPage {
     return waitUntil(`${this.name} has played for ${seconds} s`, 60 + seconds, async () => (await this.measure(since)).playedSeconds >= seconds, 1);
   }
 
+  /** Returns the delay behind the broadcaster after 2 s of playback. */
+  async measureDelay(broadcaster, frameRate) {
+    const since = getUnixTime();
+    await this.waitForPlayback(2);
+    return (await this.measure(since, broadcaster, frameRate)).delays.at(-1);
+  }
+
+  getFocusedID() {
+    return this.page.evaluate(() => document.activeElement.id);
+  }
+
   readVideo() {
     return this.page.evaluate(() => {
       const {paused, muted, videoHeight} = document.querySelector('video');

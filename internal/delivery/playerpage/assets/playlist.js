@@ -1,21 +1,56 @@
-// Reads and clips the servers' media playlists. It is no general HLS parser.
+// Reads and edits the servers' playlists. It is no general HLS parser. Times are in seconds.
 
-const entryPattern = /(#EXT-X-DISCONTINUITY\n)?((?:#EXT-X-PROGRAM-DATE-TIME:(.*)\n)?(?:#EXT-X-.*GAP.*\n)*#EXTINF:([\d.]+),.*\n(.+)\n)/g;
+const entryPattern = new RegExp([
+  /^(?=#EXT-X-(?:DISCONTINUITY\n|PROGRAM-DATE-TIME:|PART:|GAP|SPARECAST-GAP)|#EXTINF:)(?<discontinuity>#EXT-X-DISCONTINUITY\n)?/.source,
+  '(?<lines>', /(?:#EXT-X-PROGRAM-DATE-TIME:(?<date>.*)\n)?(?<parts>(?:#EXT-X-PART:.*\n)*)/.source,
+  /(?:(?:#EXT-X-.*GAP.*\n)*#EXTINF:(?<duration>[\d.]+),.*\n(?<uri>.+)\n)?/.source, ')',
+].join(''), 'gm');
 
-/** Returns the entries, with times in seconds, and whether the playlist has ended. date is NaN if there is none. */
+/** The last entry of a playlist with parts may be open: it has no uri, and its duration grows. date is NaN if there is none. */
+function parseEntry({discontinuity, lines, date, parts, duration, uri}, sequence) {
+  const partDurations = Array.from(parts.matchAll(/DURATION=([\d.]+)/g), ([, seconds]) => Number(seconds));
+  return {
+    sequence, lines, uri, isDiscontinuity: Boolean(discontinuity), date: Date.parse(date) / 1000, partCount: partDurations.length,
+    duration: uri ? Number(duration) : partDurations.reduce((sum, seconds) => sum + seconds, 0),
+  };
+}
+
+/** Parses a media playlist. partHoldBack is 0 if it has no parts. */
 export function parsePlaylist(text) {
   const firstSequence = Number(text.match(/#EXT-X-MEDIA-SEQUENCE:(\d+)/)[1]);
-  const entries = Array.from(text.matchAll(entryPattern), ([, discontinuity, lines, date, duration, uri], index) => (
-    {sequence: firstSequence + index, isDiscontinuity: Boolean(discontinuity), lines, uri, date: Date.parse(date) / 1000, duration: Number(duration)}));
-  return {entries, isEnded: text.includes('#EXT-X-ENDLIST'), header: text.slice(0, text.indexOf('#EXT-X-MEDIA-SEQUENCE'))};
+  return {
+    entries: Array.from(text.matchAll(entryPattern), ({groups}, index) => parseEntry(groups, firstSequence + index)),
+    isEnded: text.includes('#EXT-X-ENDLIST'),
+    partHoldBack: Number(text.match(/PART-HOLD-BACK=([\d.]+)/)?.[1] ?? 0),
+    header: text.slice(0, text.indexOf('#EXT-X-MEDIA-SEQUENCE')),
+    footer: text.match(/^#EXT-X-(PRELOAD-HINT|RENDITION-REPORT):.*\n/gm)?.join('') ?? '',
+  };
 }
 
-/** Returns the part of a playlist from startSequence to the next discontinuity, where it ends. Gaps play their fallbacks. */
-export function clipPlaylist({entries: allEntries, isEnded, header}, startSequence) {
-  const nextRun = allEntries.find(({sequence, isDiscontinuity}) => isDiscontinuity && sequence > startSequence);
-  const entries = allEntries.filter(({sequence}) => sequence >= startSequence && !(sequence >= nextRun?.sequence));
-  const hasEndTag = isEnded || nextRun !== undefined;
-  const firstSequence = entries[0]?.sequence ?? nextRun?.sequence ?? startSequence;
-  const text = `${header}#EXT-X-MEDIA-SEQUENCE:${firstSequence}\n${entries.map(({lines}) => lines.replace('#EXT-X-GAP\n', '')).join('')}${hasEndTag ? '#EXT-X-ENDLIST\n' : ''}`;
-  return {text, hasEndTag};
+/** Returns the part of a playlist from startSequence to the next discontinuity, where it ends. */
+export function clipPlaylist(playlist, startSequence) {
+  const nextRun = playlist.entries.find(({sequence, isDiscontinuity}) => isDiscontinuity && sequence > startSequence);
+  const entries = playlist.entries.filter(({sequence}) => sequence >= startSequence && !(sequence >= nextRun?.sequence));
+  return {...playlist, entries, isEnded: playlist.isEnded || nextRun !== undefined, firstSequence: entries[0]?.sequence ?? nextRun?.sequence ?? startSequence};
 }
+
+/** Returns the text of a clipped playlist, in which a player starts at startOffset. Gaps play their fallbacks. */
+export function formatPlaylist({header, firstSequence, entries, isEnded, footer}, startOffset) {
+  return `${header}#EXT-X-START:TIME-OFFSET=${startOffset.toFixed(3)},PRECISE=YES\n#EXT-X-MEDIA-SEQUENCE:${firstSequence}\n`
+    + entries.map(({lines}) => lines.replace('#EXT-X-GAP\n', '')).join('') + (isEnded ? '#EXT-X-ENDLIST\n' : footer);
+}
+
+/** Returns the directory of a variant's playlist, which stays the same across broadcasts and recordings. */
+export const getVariantID = (uri) => uri.split('/').at(-2);
+
+/** Returns the variants of a multivariant playlist in its order, which is highest first. One without a picture has height 0. */
+export function parseVariants(text) {
+  return Array.from(text.matchAll(/^#EXT-X-STREAM-INF:(.*)\n(.+)\n/gm), ([lines, attributes, uri]) => {
+    const [width, height] = attributes.match(/RESOLUTION=(\d+)x(\d+)/)?.slice(1).map(Number) ?? [0, 0];
+    const id = getVariantID(uri);
+    return {id, name: height === 0 ? 'Audio only' : attributes.match(/NAME="(.*?)"/)?.[1] ?? id, width, height, lines};
+  });
+}
+
+/** Returns the date of a recording's first entry from its multivariant playlist, or NaN. */
+export const parseStartDate = (text) => Date.parse(text.match(/DATA-ID="sparecast\.start",VALUE="(.*?)"/)?.[1]) / 1000;

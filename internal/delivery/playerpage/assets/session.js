@@ -1,116 +1,96 @@
-// Plays a channel from one position to its next discontinuity. Tracks, codecs and picture sizes can
-// change there, which Media Source Extensions cannot follow, so the page starts another session.
-import {clipPlaylist, parsePlaylist} from './playlist.js';
+// A session plays from one position until it is over. Tracks, codecs and picture sizes can change at a live
+// discontinuity, which Media Source Extensions cannot follow, so the player starts another session there.
+import {applyToken} from './address.js';
+import {clipPlaylist, formatPlaylist, parsePlaylist} from './playlist.js';
+import {isBuffered, startPlayback, Stream} from './stream.js';
 import {getTime, startupSeconds} from './timeline.js';
 
-/** Further behind its target, as after a pause, playback does not catch up by itself. */
+/** After a pause that leaves it further behind its target, playback does not catch up by itself. */
 const maxCatchUpSeconds = 5;
+/** Further ahead of its target, as when a broadcast loses its parts, playback waits once instead of stalling repeatedly. */
+const maxLeadSeconds = 2;
 const toleranceSeconds = 0.15;
 const maxRateChange = 0.1;
 /** How long the picture may stand still although later media has arrived. */
 const stuckTimeoutSeconds = 1;
 
-/** The buffer plays on through a lost connection or a server's failure, so only a refusal is final. */
-function createLoadPolicy(firstByteTimeoutSeconds) {
-  const retry = {maxNumRetry: Infinity, retryDelayMs: 250, maxRetryDelayMs: 1000};
-  const shouldRetry = (_config, _count, _isTimeout, response) => !(response?.code >= 400 && response.code < 500);
-  return {default: {maxTimeToFirstByteMs: firstByteTimeoutSeconds * 1000, maxLoadTimeMs: 20_000, timeoutRetry: retry, errorRetry: {...retry, shouldRetry}}};
-}
-
-/** Returns the directory of a variant's playlist, which stays the same across broadcasts. */
-export const getLevelID = (level) => level.uri.split('/').at(-2);
-
-function startPlayback(video, {isPaused}) {
-  if (!isPaused) video.play().catch(() => {}); // If autoplay is refused, the controls remain.
-}
-
-export class Session {
-  /** The variants, lowest first, and the entry at the playback position. */
-  levels = [];
-  fragment;
+/** Plays the live playlists up to their next discontinuity. */
+export class LiveSession extends Stream {
   isReloading = true;
-  /** The session loads ahead of the target position, and plays once that has reached it. */
+  /** The session plays once it has media, unless it is far ahead of the target position. */
   isStarting = true;
+  /** Whether the viewer has rewound or paused. Otherwise playback follows the target position. */
+  isShifted;
   /** The first sequence number that the next session may play. It is set once this one is over. */
   nextSequence;
   timeline;
 
-  #hls;
-  #video;
   #channel;
-  #preferences;
   #start;
-  #startOffset = 0;
-  /** The channel's position at the video's time 0. */
+  #runSequence;
+  #startPosition;
+  /** The channel's position at the video's time 0. The first playlist sets it. */
   #origin;
   #bufferedSequence = -1;
-  #newestSequence;
+  /** Media from this position on was not listed when the session began, and has not been loaded. */
+  #awaitedPosition;
   #progress = {currentTime: -1, time: getTime()};
 
-  /** start is a result of Timeline.findStart. */
-  constructor(video, channel, start, preferences) {
-    const {quality, bandwidth} = this.#preferences = preferences;
-    this.#video = video;
+  /** start is the entry that holds position. Without a position, the session follows the broadcaster. */
+  constructor(video, preferences, channel, start, position) {
+    super(video, preferences, {liveDurationInfinity: true});
     this.#channel = channel;
     this.timeline = channel.timeline;
     this.#start = start;
-    this.#origin = start.start;
-    this.#newestSequence = channel.timeline.entries.at(-1).sequence;
-    const hls = this.#hls = new Hls({
-      autoStartLoad: false, backBufferLength: 30, liveDurationInfinity: true, preserveManualLevelOnError: true, abrEwmaDefaultEstimate: bandwidth,
-      pLoader: this.#createPlaylistLoader(),
-      manifestLoadPolicy: createLoadPolicy(13), playlistLoadPolicy: createLoadPolicy(13), fragLoadPolicy: createLoadPolicy(3),
-    });
-    hls.on(Hls.Events.MANIFEST_PARSED, () => {
-      this.levels = hls.levels;
-      const index = this.#findLevel(quality);
-      if (index >= 0) hls.loadLevel = hls.startLevel = index;
-      // The response may have been held. After a discontinuity that was reached in time, nothing is skipped.
-      const lag = this.timeline.getTargetPosition() - start.start;
-      this.#startOffset = lag < startupSeconds / 2 ? 0 : lag + startupSeconds;
-      hls.startLoad(this.#startOffset);
-    });
-    hls.on(Hls.Events.FRAG_CHANGED, (_, {frag}) => {
-      this.fragment = frag;
+    this.#runSequence = this.timeline.findRunStart(start).sequence;
+    this.isShifted = position !== undefined;
+    this.#startPosition = position ?? start.start;
+    this.#awaitedPosition = this.timeline.getEnd();
+    this.hls.on(Hls.Events.FRAG_CHANGED, (_, {frag}) => {
       this.#origin = (this.timeline.findEntry(frag.sn)?.start ?? this.#origin + frag.start) - frag.start;
     });
-    hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => {
-      this.#bufferedSequence = frag.sn;
-      if (frag.sn > this.#newestSequence && !video.paused && !this.isBehind()) this.timeline.addDownload(frag.sn);
-      this.#newestSequence = Math.max(this.#newestSequence, frag.sn);
-      if (this.isStarting) this.update();
-    });
-    hls.on(Hls.Events.ERROR, (_, {fatal}) => fatal && this.#finish(this.#getSequence() + 1));
-    hls.loadSource(channel.masterURL);
-    hls.attachMedia(video);
+    this.hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag, part}) => this.#addDownload(frag, part));
+    this.hls.on(Hls.Events.ERROR, (_, {fatal}) => fatal && this.#finish(this.#getSequence() + 1));
+    this.load(channel.masterURL, -1);
   }
 
-  #createPlaylistLoader() {
-    const editResponse = (response, {type}) => {
-      if (type !== 'level') return;
-      const playlist = parsePlaylist(response.data);
-      if (this.timeline === this.#channel.timeline) this.#channel.addPlaylist(playlist);
-      const {text, hasEndTag} = clipPlaylist(playlist, this.#start.sequence);
-      response.data = text;
-      this.isReloading &&= !hasEndTag;
-    };
-    const reportError = ({code}) => {
-      if (code === 0) this.#channel.status = 'unreachable';
-    };
-    return class extends Hls.DefaultConfig.loader {
-      load(context, config, callbacks) {
-        context.url = context.url.replace(/filled\.m3u8(?=\?|$)/, 'index.m3u8'); // It is never held: the page chooses its own buffer.
-        super.load(context, config, {
-          ...callbacks,
-          onSuccess: (response, ...rest) => (editResponse(response, context), callbacks.onSuccess(response, ...rest)),
-          onError: (error, ...rest) => (reportError(error), callbacks.onError(error, ...rest)),
-        });
-      }
-    };
+  /** index.m3u8 is never held: the page chooses its own buffer. */
+  editMultivariant(text) {
+    return text.replaceAll(/filled\.m3u8$/gm, 'index.m3u8');
   }
 
-  #findLevel(quality) {
-    return this.levels.findIndex((level) => getLevelID(level) === quality);
+  editMedia(text) {
+    const playlist = parsePlaylist(text), {timeline} = this;
+    const clipped = clipPlaylist(playlist, this.#runSequence);
+    if (timeline === this.#channel.timeline && this.#channel.addPlaylist(playlist) && !clipped.isEnded) timeline.partHoldBack = playlist.partHoldBack;
+    this.isReloading &&= !clipped.isEnded;
+    if (this.#origin === undefined && clipped.entries[0]?.uri) this.#locateStart(clipped.entries);
+    return formatPlaylist(clipped, this.#startPosition - this.#origin || 0);
+  }
+
+  #locateStart(entries) {
+    const {timeline} = this, known = entries.find(({sequence}) => timeline.findEntry(sequence));
+    const earlierSeconds = entries.slice(0, entries.indexOf(known)).reduce((sum, {duration}) => sum + duration, 0);
+    this.#origin = known ? timeline.findEntry(known.sequence).start - earlierSeconds : this.#start.start;
+    // The response may have been held. After a discontinuity that was reached in time, nothing is skipped.
+    const target = timeline.getTargetPosition();
+    if (!this.isShifted) this.#startPosition = target - this.#origin < startupSeconds ? this.#origin : target + startupSeconds;
+    this.#startPosition = Math.max(this.#startPosition, this.#origin);
+    this.video.currentTime = this.#startPosition - this.#origin; // hls.js would seek only after the segment's first picture has appeared.
+  }
+
+  reportError(code) {
+    if (code === 0) this.#channel.status = 'unreachable';
+  }
+
+  #addDownload(fragment, part) {
+    this.#bufferedSequence = fragment.sn;
+    const position = this.timeline.findEntry(fragment.sn)?.start + (part?.fragOffset ?? 0);
+    if (position > this.#awaitedPosition - toleranceSeconds) {
+      if (!this.video.paused && !this.isShifted) this.timeline.addDownload(fragment.sn, position);
+      this.#awaitedPosition = position + (part ?? fragment).duration;
+    }
+    if (this.isStarting) this.update();
   }
 
   #getSequence() {
@@ -122,78 +102,140 @@ export class Session {
     this.isReloading = false;
   }
 
-  /** Selects the variant with this ID, or else the automatic choice. */
-  selectQuality(quality) {
-    this.#hls.nextLevel = this.#findLevel(quality);
-  }
-
-  getBandwidth() {
-    return this.#hls.bandwidthEstimate;
+  isOver() {
+    return this.nextSequence !== undefined;
   }
 
   getPosition() {
-    return this.#origin + (this.#video.currentTime || this.#startOffset);
+    return this.video.currentTime ? this.#origin + this.video.currentTime : this.#startPosition;
   }
 
   hasBroadcastEnded() {
     return this.timeline !== this.#channel.timeline || this.timeline.endedSequence >= this.#start.sequence;
   }
 
-  isBehind() {
-    return this.timeline.getTargetPosition() - this.getPosition() > maxCatchUpSeconds;
+  /** Returns whether the playlists still have the media at the playback position. */
+  isListed() {
+    return this.timeline === this.#channel.timeline && this.getPosition() >= this.timeline.entries[0].start;
   }
 
-  /** Steers toward the target position, and detects the session's end. The page calls it several times a second. */
+  /** Returns false if position is neither buffered nor in this session's playlists. */
+  seek(position) {
+    const time = position - this.#origin, details = this.hls.latestLevelDetails;
+    if (this.isOver() || !(isBuffered(this.video, time) || time >= details?.fragmentStart && time < details.edge)) return false;
+    this.isShifted = true;
+    this.video.currentTime = time;
+    return true;
+  }
+
+  /** Steers toward the target position, and detects the session's end. The player calls it several times a second. */
   update() {
-    const video = this.#video;
-    if (video.paused || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
-    const isMediaGone = this.timeline !== this.#channel.timeline || this.#getSequence() + 1 < this.timeline.entries[0].sequence;
-    const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || this.#bufferedSequence > this.#getSequence() + 1);
-    if (video.ended) this.#finish(this.#hls.latestLevelDetails.endSN + 1);
+    const {video, timeline} = this;
+    if (video.paused || video.playbackRate === 0 || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
+    const isMediaGone = timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
+    const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#bufferedSequence > this.#getSequence() + 1);
+    if (video.ended) this.#finish(this.hls.latestLevelDetails.endSN + 1);
     else if (video.error) this.#finish(this.#getSequence() + 1);
     else if (isStuck) this.#finish(this.#getSequence());
 
-    const lag = this.timeline.getTargetPosition() - this.getPosition();
-    if (this.isStarting && this.#bufferedSequence >= 0 && lag > -toleranceSeconds) {
+    const lag = timeline.getTargetPosition() - this.getPosition();
+    this.isShifted ||= video.paused && !video.ended && !this.isStarting && lag > maxCatchUpSeconds;
+    if (this.isStarting && this.#bufferedSequence >= 0 && (this.isShifted || lag > -startupSeconds - toleranceSeconds)) {
       this.isStarting = false;
-      startPlayback(video, this.#preferences);
+      startPlayback(video, this.preferences);
     }
-    const rateChange = Math.abs(lag) < toleranceSeconds || this.isBehind() ? 0 : Math.sign(lag) * (Math.abs(lag) > 1 ? maxRateChange : maxRateChange / 2);
-    if (video.playbackRate !== 1 + rateChange) video.playbackRate = 1 + rateChange;
+    const rate = this.#chooseRate(lag);
+    if (video.playbackRate !== rate) video.playbackRate = rate;
   }
 
-  close() {
-    this.#hls.destroy();
+  #chooseRate(lag) {
+    if (Math.abs(lag) < toleranceSeconds || this.isShifted && lag > 0) return 1;
+    if (lag < -maxLeadSeconds && this.isReloading && this.timeline.runSequence <= this.#runSequence) return 0;
+    return 1 + Math.sign(lag) * (Math.abs(lag) > 1 ? maxRateChange : maxRateChange / 2);
   }
+}
+
+/** Plays a recording or a clip. Its first entry is at the position origin. */
+export class RecordingSession extends Stream {
+  isShifted = true;
+  isStarting = true;
+  hasFailed = false;
+  #origin;
+  #startPosition;
+  #channel;
+  #newestSequence;
+
+  /** channel is set if the recording is that of its live broadcast. */
+  constructor(video, preferences, url, origin, position, channel) {
+    super(video, preferences, {});
+    [this.#origin, this.#startPosition, this.#channel] = [origin, position, channel];
+    this.timeline = channel?.timeline;
+    this.#newestSequence = this.timeline?.entries.at(-1).sequence;
+    this.hls.once(Hls.Events.FRAG_BUFFERED, () => {
+      this.isStarting = false;
+      startPlayback(video, preferences);
+    });
+    this.hls.on(Hls.Events.ERROR, (_, {fatal}) => this.hasFailed ||= fatal);
+    this.load(url, position - origin);
+  }
+
+  isOver() {
+    return this.hasFailed || this.video.ended || this.video.error !== null;
+  }
+
+  getPosition() {
+    return this.video.currentTime ? this.#origin + this.video.currentTime : this.#startPosition;
+  }
+
+  getDuration() {
+    return this.hls.latestLevelDetails?.edge ?? 0;
+  }
+
+  hasBroadcastEnded() {
+    return this.timeline !== this.#channel.timeline || this.timeline.endedSequence >= this.#newestSequence;
+  }
+
+  seek(position) {
+    const time = position - this.#origin;
+    if (this.hasFailed || this.isStarting || time < 0 || time > this.getDuration()) return false;
+    this.#startPosition = position;
+    this.video.currentTime = time;
+    return true;
+  }
+
+  update() {}
 }
 
 /** Leaves everything to the browser's own HLS player, where there are no Media Source Extensions. */
 export class NativeSession {
-  levels = [];
-  isReloading = false;
-  nextSequence;
+  variants = [];
 
-  constructor(video, channel, _start, preferences) {
-    Object.assign(this, {video, timeline: channel.timeline});
-    video.src = channel.masterURL;
+  constructor(video, preferences, url, timeline) {
+    Object.assign(this, {video, timeline});
+    video.src = applyToken(url);
     startPlayback(video, preferences);
   }
 
-  getBandwidth() {}
-
-  getPosition() {}
-
-  hasBroadcastEnded() {
-    return false;
+  isOver() {
+    return this.video.ended || this.video.error !== null;
   }
 
-  isBehind() {
-    return false;
+  getPosition() {
+    return this.video.currentTime;
   }
 
-  update() {
-    if (this.video.ended || this.video.error) this.nextSequence ??= this.timeline.entries.at(-1).sequence;
+  getDuration() {
+    return Number.isFinite(this.video.duration) ? this.video.duration : 0;
   }
+
+  getSelectedVariant() {}
+
+  seek(position) {
+    this.video.currentTime = position;
+    return true;
+  }
+
+  update() {}
 
   close() {
     this.video.removeAttribute('src');

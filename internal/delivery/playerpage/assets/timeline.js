@@ -2,13 +2,15 @@
 
 export const segmentSeconds = 4;
 /** Covers a segment, its latest deadline and its download, or else its usual listing and a server's failure. */
-const baseDelaySeconds = 10.9;
+const standardDelaySeconds = 10.9;
+/** PART-HOLD-BACK counts from a variant's last part, and allows for players that cannot locate the broadcaster. The page needs this much less. */
+const holdBackSlackSeconds = 0.4;
 /** Playback stays this far behind the latest recent download, up to maxDelaySeconds behind the broadcaster. */
 const downloadMarginSeconds = 0.3;
 const maxDelaySeconds = 22;
 const sampleLifetimeSeconds = 120;
-/** The time from the multivariant playlist to the first picture, on a slow device. */
-export const startupSeconds = 0.7;
+/** The usual time from a media playlist to playback. The playback rate corrects the error. */
+export const startupSeconds = 0.25;
 
 export const getTime = () => performance.now() / 1000;
 
@@ -23,41 +25,44 @@ class OffsetSamples {
 
   /** Returns each sample's position, advanced to the present. */
   listPositions() {
-    return this.#samples.map(({offset}) => offset + getTime());
+    const time = getTime();
+    return this.#samples.map(({offset}) => offset + time);
   }
 }
 
 export class Timeline {
   /** The newest entries in order, each with the position of its start. */
   entries = [];
-  /** Whether the broadcaster's position is known, from a plausible date or from an observed listing. */
+  /** Whether the broadcaster's position is known, from parts, a plausible date or an observed listing. */
   isLocated = false;
   /** The last sequence number of the newest broadcast that is known to have ended. */
   endedSequence = -1;
+  /** The first sequence number after the newest discontinuity. */
+  runSequence = -1;
+  /** That of the playlists that play, or 0 if they have no parts. */
+  partHoldBack = 0;
   /** The broadcaster had reached each listing, so the earliest one, which is the source's, locates it. */
   #listings = new OffsetSamples();
   /** Playback could have reached each download, so the latest one limits it. */
   #downloads = new OffsetSamples();
   /** When the first playlist arrived. Its listing time is an estimate, until an observed listing clears this. */
   #estimateTime;
-  #runSequence = -1;
 
   /** Adds a playlist that has just arrived. Returns false if it is empty, or precedes the newest discontinuity. */
-  addPlaylist({entries, isEnded}) {
+  addPlaylist({entries, isEnded, partHoldBack}) {
     const newest = entries.at(-1);
-    const isFirst = this.entries.length === 0;
-    const newEntries = entries.filter(({sequence}) => !(sequence <= this.entries.at(-1)?.sequence));
-    newEntries.forEach((entry) => this.#appendEntry(entry));
+    const isFirst = this.entries.length === 0, previousEnd = this.getEnd();
+    entries.forEach((entry) => this.#addEntry(entry));
     if (newest && isEnded) this.endedSequence = Math.max(this.endedSequence, newest.sequence);
-    if (!newest || newest.sequence < Math.max(this.#runSequence, this.entries[0].sequence)) return false;
+    if (!newest || newest.sequence < Math.max(this.runSequence, this.entries[0].sequence)) return false;
     let listingAge = 0;
     if (isFirst) {
-      // The viewer's wall clock may be wrong, and dates lag after a reconnect.
-      const age = Date.now() / 1000 - newest.date - newest.duration;
+      // The viewer's wall clock may be wrong, and dates lag after a reconnect. A part is more exact than either.
+      const age = partHoldBack ? 0 : Date.now() / 1000 - newest.date - newest.duration;
       this.isLocated = age >= -0.5 && age <= segmentSeconds + 0.5;
-      this.#estimateTime = getTime();
+      this.#estimateTime = partHoldBack ? undefined : getTime();
       listingAge = this.isLocated ? Math.max(0, age) : 0;
-    } else if (newEntries.length > 0 && getTime() - this.#estimateTime > 0.75) { // An earlier entry may only have been missing from a cache.
+    } else if (this.getEnd() > previousEnd && getTime() - this.#estimateTime > 0.75) { // An earlier entry may only have been missing from a cache.
       this.isLocated = true;
       this.#estimateTime = undefined;
       this.#listings = new OffsetSamples();
@@ -67,29 +72,47 @@ export class Timeline {
     return true;
   }
 
-  #appendEntry(entry) {
-    const missingCount = entry.sequence - 1 - (this.entries.at(-1)?.sequence ?? entry.sequence - 1);
+  /** Appends an entry, or extends the open one. */
+  #addEntry(entry) {
+    const newest = this.entries.at(-1);
+    if (entry.sequence === newest?.sequence && !newest.uri && (entry.uri || entry.duration > newest.duration)) Object.assign(newest, entry);
+    if (entry.sequence <= newest?.sequence) return;
+    const missingCount = newest ? entry.sequence - 1 - newest.sequence : 0;
     if (entry.isDiscontinuity || missingCount > 0) { // The broadcaster may have been away for any time.
-      this.#runSequence = entry.sequence;
+      this.runSequence = entry.sequence;
       this.#listings = new OffsetSamples();
       this.#downloads = new OffsetSamples();
     }
     this.entries.push({...entry, start: this.getEnd() + missingCount * segmentSeconds});
   }
 
-  /** Adds a segment that the player was waiting for, and can play from now on. */
-  addDownload(sequence) {
-    const entry = this.findEntry(sequence);
-    if (entry && sequence > this.#runSequence) this.#downloads.add(entry.start - downloadMarginSeconds);
+  /** Adds the start of a segment or part that the player was waiting for, and can play from now on. */
+  addDownload(sequence, position) {
+    if (sequence > this.runSequence) this.#downloads.add(position - downloadMarginSeconds);
   }
 
   findEntry(sequence) {
     return this.entries.find((entry) => entry.sequence === sequence);
   }
 
+  findEntryAt(position) {
+    return this.entries.find(({start, duration}) => position >= start && position < start + duration);
+  }
+
+  /** Returns the first listed entry that no discontinuity separates from entry. */
+  findRunStart(entry) {
+    return this.entries.findLast(({sequence, isDiscontinuity}) => isDiscontinuity && sequence <= entry.sequence) ?? this.entries[0];
+  }
+
   getEnd() {
     const newest = this.entries.at(-1);
     return newest ? newest.start + newest.duration : 0;
+  }
+
+  /** Returns the position of a date of the newest broadcast, or NaN. */
+  locateDate(date) {
+    const newest = this.entries.at(-1);
+    return newest?.start + date - newest?.date;
   }
 
   getBroadcasterPosition() {
@@ -99,12 +122,13 @@ export class Timeline {
   /** Returns the latest position that is safe to play now. */
   getTargetPosition() {
     const broadcaster = this.getBroadcasterPosition();
-    return Math.max(broadcaster - maxDelaySeconds, Math.min(broadcaster - baseDelaySeconds, ...this.#downloads.listPositions()));
+    const baseDelay = this.partHoldBack ? this.partHoldBack - holdBackSlackSeconds : standardDelaySeconds;
+    return Math.max(broadcaster - maxDelaySeconds, Math.min(broadcaster - baseDelay, ...this.#downloads.listPositions()));
   }
 
   /** Returns the entry at which a new session would start to play, unless that precedes minSequence or is not listed. */
   findStart(minSequence) {
-    const position = this.isLocated ? this.getTargetPosition() + startupSeconds : NaN;
-    return this.entries.find(({sequence, start, duration}) => sequence >= minSequence && position >= start && position < start + duration);
+    const entry = this.isLocated ? this.findEntryAt(this.getTargetPosition() + startupSeconds) : undefined;
+    return entry?.sequence >= minSequence ? entry : undefined;
   }
 }

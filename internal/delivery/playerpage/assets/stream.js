@@ -1,0 +1,108 @@
+// One hls.js instance on the video element, with the viewer's choice of quality.
+import {applyToken} from './address.js';
+import {getVariantID, parseVariants} from './playlist.js';
+
+/** The buffer plays on through a lost connection or a server's failure, so only a refusal is final. */
+function createLoadPolicy(firstByteTimeoutSeconds) {
+  const retry = {maxNumRetry: Infinity, retryDelayMs: 100, maxRetryDelayMs: 1000};
+  const shouldRetry = (_config, _count, _isTimeout, response) => !(response?.code >= 400 && response.code < 500);
+  return {default: {maxTimeToFirstByteMs: firstByteTimeoutSeconds * 1000, maxLoadTimeMs: 20_000, timeoutRetry: retry, errorRetry: {...retry, shouldRetry}}};
+}
+
+/** Returns a loader class that passes each playlist through editText, and each failure's HTTP status, or 0, to reportError. */
+function createPlaylistLoader(editText, reportError) {
+  return class extends Hls.DefaultConfig.loader {
+    load(context, config, callbacks) {
+      super.load(context, config, {
+        ...callbacks,
+        onSuccess: (response, ...rest) => callbacks.onSuccess({...response, data: editText(response.data, context)}, ...rest),
+        onError: (error, ...rest) => (reportError(error.code), callbacks.onError(error, ...rest)),
+      });
+    }
+  };
+}
+
+export function startPlayback(video, {isPaused}) {
+  if (!isPaused) video.play().catch(() => {}); // If autoplay is refused, the controls remain.
+}
+
+export function isBuffered({buffered}, time) {
+  return Array.from({length: buffered.length}).some((_, index) => time >= buffered.start(index) && time < buffered.end(index));
+}
+
+export class Stream {
+  /** The variants, highest first, and hls.js's fragment at the playback position. */
+  variants = [];
+  fragment;
+  hls;
+
+  /** Subclasses may override editMultivariant, editMedia and reportError. They call load once they are initialized. */
+  constructor(video, preferences, configuration) {
+    Object.assign(this, {video, preferences});
+    const editText = (text, {type}) => type === 'level' ? this.editMedia(text) : this.#selectVariants(this.editMultivariant(text));
+    const hls = this.hls = new Hls({
+      autoStartLoad: false, backBufferLength: 30, preserveManualLevelOnError: true, abrEwmaDefaultEstimate: preferences.bandwidth,
+      xhrSetup: (request, url) => request.open('GET', applyToken(url)), pLoader: createPlaylistLoader(editText, (code) => this.reportError(code)),
+      manifestLoadPolicy: createLoadPolicy(13), playlistLoadPolicy: createLoadPolicy(13), fragLoadPolicy: createLoadPolicy(3), ...configuration,
+    });
+    hls.on(Hls.Events.FRAG_CHANGED, (_, {frag}) => this.fragment = frag);
+  }
+
+  /** startTime is a time of the video element, or -1 for that of the playlist. */
+  load(url, startTime) {
+    const {hls} = this;
+    hls.on(Hls.Events.MANIFEST_PARSED, () => {
+      const index = this.#findLevel();
+      if (index >= 0) hls.loadLevel = hls.startLevel = index;
+      hls.startLoad(startTime);
+    });
+    hls.loadSource(url);
+    hls.attachMedia(this.video);
+  }
+
+  editMultivariant(text) {
+    return text;
+  }
+
+  editMedia(text) {
+    return text;
+  }
+
+  reportError() {}
+
+  #findSelectedAudio() {
+    return this.variants.find(({id, height}) => id === this.preferences.quality && height === 0);
+  }
+
+  /** hls.js ignores an audio-only variant beside others. */
+  #selectVariants(text) {
+    this.variants = parseVariants(text);
+    const audio = this.#findSelectedAudio();
+    this.isAudioOnly = audio !== undefined;
+    return audio ? `#EXTM3U\n${audio.lines}` : text;
+  }
+
+  #findLevel() {
+    return this.hls.levels.findIndex(({uri}) => getVariantID(uri) === this.preferences.quality);
+  }
+
+  /** Returns the variant that hls.js has loaded for the playback position. */
+  getSelectedVariant() {
+    return this.variants.find(({id}) => this.fragment && id === getVariantID(this.hls.levels[this.fragment.level].uri));
+  }
+
+  /**
+   * Changes to the preferred quality at the same position. With keepsBuffer, only media that is not loaded yet gets it.
+   * Returns false if that needs another stream, because Media Source Extensions cannot add or remove the picture.
+   */
+  applyQuality({keepsBuffer = false} = {}) {
+    if (this.isAudioOnly || this.#findSelectedAudio()) return false;
+    this.hls[keepsBuffer ? 'loadLevel' : 'nextLevel'] = this.#findLevel();
+    return true;
+  }
+
+  close() {
+    this.preferences.bandwidth = this.hls.bandwidthEstimate;
+    this.hls.destroy();
+  }
+}
