@@ -117,7 +117,7 @@ func (c *channelState) readPartPlaylist(p timeline.PartPlaylist, query Query, mi
 	case isEmpty && minSequence < 0: // Players need one complete segment.
 		return nil, nil, nil
 	case !isEmpty && isListed || position.IsEnded:
-		return c.playlists.RenderParts(p, query.View), nil, nil
+		return c.playlists.RenderPlaylist(p), nil, nil
 	case isTooFar:
 		return nil, nil, ErrSequenceTooLarge
 	}

@@ -221,10 +221,11 @@ func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Dur
 	case window != c.log:
 		return hls.RenderMedia(window, query.Rendition, query.View), nil, nil
 	}
-	if p := c.log.GetPartPlaylist(query.Rendition, query.Window); query.Rendition != timeline.MultivariantIndex && query.View <= timeline.ViewFilled && p.HasParts() {
+	p := c.log.GetPartPlaylist(query.Rendition, query.Window)
+	if p.View = query.View; p.HasParts() {
 		return c.readPartPlaylist(p, query, minSequence)
 	}
-	switch isReady := c.log.IsReady(query.Rendition, query.View); {
+	switch isReady := p.IsReady(); {
 	case !isReady && minSequence < 0:
 		return nil, nil, nil
 	case !isReady:
@@ -232,13 +233,15 @@ func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Dur
 	case query.Rendition == timeline.MultivariantIndex:
 		return hls.RenderMultivariant(c.log, query.View), nil, nil
 	}
-	position := c.log.GetPosition(query.Rendition, query.View)
+	position := p.GetPosition()
 	switch {
 	case position.IsEnded || minSequence < 0 || query.View > timeline.ViewFilled || max(minSequence, position.FirstSequence) < position.NextSequence:
 		c.log.RecordRead(query.View, now)
-		return c.playlists.RenderMedia(c.log, query.Rendition, query.View), nil, nil
+		return c.playlists.RenderPlaylist(p), nil, nil
 	case minSequence >= position.NextSequence+maxSequenceLead:
 		return nil, nil, ErrSequenceTooLarge
+	case p.IsWithholding():
+		return nil, c.getChanged(anyPlaylist), nil
 	}
 	return nil, c.getChanged(query.Rendition), nil
 }

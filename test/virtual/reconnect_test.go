@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // reconnectCase pauses a server around the first upload after a broadcaster's absence of 18 s.
@@ -22,6 +20,7 @@ var (
 	faultAtUpload       = reconnectCase{faultDelay: 0, reloadTimeout: time.Minute}
 	faultDuringHold     = reconnectCase{faultDelay: 6 * time.Second, reloadTimeout: time.Minute}
 	faultBehindBalancer = reconnectCase{faultDelay: 6 * time.Second, reloadTimeout: 5 * time.Second} // The timeout of haproxy.cfg.
+	faultAtRelease      = reconnectCase{faultDelay: 2 * time.Second, reloadTimeout: 5 * time.Second}
 )
 
 // requireTimelySource requires, for each server as the paused one, that the source playlist fileName has the segment within 8 s.
@@ -76,10 +75,11 @@ func TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload(t *testing.T) 
 
 func TestHeldSourceIsTimelyAfterAFailedUpload(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the source segment is served late", func(t *testing.T) { faultAtUpload.requireTimelySource(t, "filled.m3u8") })
+	faultAtUpload.requireTimelySource(t, "filled.m3u8")
 }
 
 func TestHeldSourceIsTimelyBehindABalancer(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the source segment is served late", func(t *testing.T) { faultBehindBalancer.requireTimelySource(t, "filled.m3u8") })
+	faultBehindBalancer.requireTimelySource(t, "filled.m3u8")
+	faultAtRelease.requireTimelySource(t, "filled.m3u8")
 }

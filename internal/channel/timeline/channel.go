@@ -116,8 +116,8 @@ type segment struct {
 	sealDelay time.Duration
 	// minResultTimeout postpones the deadline after a failover. It is not stored.
 	minResultTimeout time.Duration
-	// isSourceReleased is set once this owner has reached sourceHold after savedAt. It is not stored.
-	isSourceReleased bool
+	// elapsedHold is the longest of the source's holds that this owner has reached after savedAt. It is not stored.
+	elapsedHold time.Duration
 	// alignedAt is when ViewAligned lists the segment, or 0 if it does so once that is complete. It is not stored.
 	alignedAt time.Duration
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -38,7 +37,7 @@ func requireFFmpegFindsAllVariants(t *testing.T, undecidedCount int64) {
 	}
 	serveText("/master.m3u8", o.RenderMultivariant(ViewFilled))
 	for rendition := SourceIndex; rendition < len(testSettings.Ladder); rendition++ {
-		directory, text := "/source/", o.RenderMedia(rendition, ViewFilled)
+		directory, text := "/source/", RenderPlaylist(o.GetVariant(rendition, ViewFilled))
 		if rendition != SourceIndex {
 			directory = "/" + testSettings.Ladder[rendition].Name + "/"
 		}
@@ -57,6 +56,4 @@ func requireFFmpegFindsAllVariants(t *testing.T, undecidedCount int64) {
 
 func TestFFmpegFindsASourceThatIsOneSegmentAhead(t *testing.T) { requireFFmpegFindsAllVariants(t, 1) }
 
-func TestFFmpegFindsASourceThatIsTwoSegmentsAhead(t *testing.T) {
-	knownbug.ExpectFailure(t, "Could not find codec parameters", func(t *testing.T) { requireFFmpegFindsAllVariants(t, 2) })
-}
+func TestFFmpegFindsASourceThatIsTwoSegmentsAhead(t *testing.T) { requireFFmpegFindsAllVariants(t, 2) }

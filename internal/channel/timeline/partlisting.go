@@ -92,6 +92,7 @@ type PartPlaylist struct {
 	*Channel
 	Rendition int // A ladder index or SourceIndex.
 	IsVariant bool
+	View      View
 }
 
 // GetPartPlaylist returns the playlist whose URL has a window's ID, or else 0. A rendition's is always a variant.
@@ -101,12 +102,9 @@ func (c *Channel) GetPartPlaylist(rendition int, window WindowID) PartPlaylist {
 
 // GetPosition returns the playlist's complete segments.
 func (p PartPlaylist) GetPosition() Position {
-	position := p.Channel.GetPosition(p.Rendition, ViewGaps)
-	if p.Rendition == SourceIndex && p.IsVariant {
-		incomplete := p.segments[p.countCompleteSegments():]
-		if index := slices.IndexFunc(incomplete, func(s *segment) bool { return s.variants != nil }); index >= 0 {
-			position.NextSequence = incomplete[index].sequence
-		}
+	position := p.Channel.GetPosition(p.Rendition, p.View)
+	if p.Rendition == SourceIndex && p.IsVariant && p.View <= ViewFilled {
+		position.NextSequence = p.findSourceVariantEnd(p.View)
 	}
 	return position
 }
@@ -133,7 +131,7 @@ func (p PartPlaylist) ListParts(sequence int64) []media.Part {
 
 // HasParts reports whether the playlist can list parts up to its end. A segment that ends inside a GOP is followed by one without parts.
 func (p PartPlaylist) HasParts() bool {
-	if p.IsVariant && !p.hasVariantParts() {
+	if p.View > ViewFilled || p.Rendition == MultivariantIndex || p.IsVariant && !p.hasVariantParts() {
 		return false
 	}
 	sequence := p.GetPosition().NextSequence

@@ -11,8 +11,8 @@ import (
 func init() {
 	var caches sync.Map
 	timeline.RenderMultivariant, timeline.RenderParts = hls.RenderMultivariant, hls.RenderParts
-	timeline.RenderMedia = func(c *timeline.Channel, rendition int, view timeline.View) []byte {
-		cache, _ := caches.LoadOrStore(c, new(hls.Cache))
-		return cache.(*hls.Cache).RenderMedia(c, rendition, view)
+	timeline.RenderPlaylist = func(p timeline.PartPlaylist) []byte {
+		cache, _ := caches.LoadOrStore(p.Channel, new(hls.Cache))
+		return cache.(*hls.Cache).RenderPlaylist(p)
 	}
 }

@@ -37,8 +37,12 @@ const (
 	maxEntryHold = maxStartHold + (startEntryCount-1)*(media.MaxSegmentDuration-media.TargetDuration)
 	// minLongAbsence can empty the buffer of a player that started startDuration behind, and needs 1 s to load a segment.
 	minLongAbsence = startDuration - media.TargetDuration - time.Second
-	// sourceHold lets a player switch from the source to a late rendition, and leaves 1 s of the promised 8 s.
-	sourceHold = 7 * time.Second
+	// sourceHold follows a long absence. It lets a player outlast a server's failure, and leaves 5.5 s of the promised 8 s for one.
+	sourceHold = 2500 * time.Millisecond
+	// sourceVariantHold replaces it in the multivariant playlist, whose players may switch to a late rendition.
+	sourceVariantHold = 7 * time.Second
+	// maxSourceLead is below the 5 s of media in which FFmpeg, which starts each variant near its own end, must find all of them.
+	maxSourceLead = 4750 * time.Millisecond
 )
 
 // Position says how far a media playlist has advanced.
@@ -65,12 +69,24 @@ func (c *Channel) GetPosition(rendition int, view View) Position {
 	return position
 }
 
+// findSourceVariantEnd returns the NextSequence of the source as a variant. It lists a segment with parts together
+// with the renditions. In ViewFilled, it lists others at most maxSourceLead ahead of them, but always one.
+func (c *Channel) findSourceVariantEnd(view View) int64 {
+	var lead time.Duration
+	for index, s := range c.segments[c.countCompleteSegments():] {
+		if lead += s.Info.Duration; s.variants != nil || view == ViewFilled && index > 0 && lead > maxSourceLead {
+			return s.sequence
+		}
+	}
+	return c.GetNextSequence()
+}
+
 // hasEndTag reports whether the playlists have ended. They end together, after the last entry of the
 // slowest, and never get another entry.
 func (c *Channel) hasEndTag() bool { return c.isEnded && c.countCompleteSegments() == len(c.segments) }
 
 // IsChangedBy reports whether an applied record may have advanced, ended or removed the playlist of a
-// rendition or of SourceIndex, in ViewGaps and ViewFilled.
+// rendition or of SourceIndex, in ViewGaps and ViewFilled. It omits the end of maxSourceLead; see IsWithholding.
 func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
 	switch record.Kind {
 	case KindWithdraw, KindVariantPart:
@@ -85,12 +101,18 @@ func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
 	return record.Kind == KindDelete || c.isEnded
 }
 
-// IsReady reports whether a player may have the playlist of a rendition, of SourceIndex or of
-// MultivariantIndex. Otherwise its request should wait; any record can end that.
+// IsWithholding reports whether the playlist lacks a saved source segment, until the renditions advance.
+func (p PartPlaylist) IsWithholding() bool {
+	return p.Rendition == SourceIndex && p.GetPosition().NextSequence < p.GetNextSequence()
+}
+
+// IsReady reports whether a player may have the playlist, whose Rendition may also be MultivariantIndex.
+// Otherwise its request should wait; any record can end that.
 //
 // A player never gains buffer except by stalling. One that is given a broadcast's first entry at once
 // stalls at the first missed deadline, and at its first switch from the source to a rendition.
-func (c *Channel) IsReady(rendition int, view View) bool {
+func (p PartPlaylist) IsReady() bool {
+	c, rendition, view := p.Channel, p.Rendition, p.View
 	isStarting := c.isHeld && c.heldSequence == c.firstSequence
 	switch {
 	case c.hasEndTag():
@@ -100,10 +122,10 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	case view == ViewGaps:
 		return true
 	}
-	position := c.GetPosition(rendition, view)
+	position := p.GetPosition()
 	entryCount := position.NextSequence - position.FirstSequence
 	followsRenditions := rendition != SourceIndex || view > ViewFilled
-	isHeld := isStarting || (c.isHeld && position.NextSequence > c.heldSequence && (followsRenditions || c.isSourceHeld()))
+	isHeld := isStarting || (c.isHeld && position.NextSequence > c.heldSequence && (followsRenditions || c.isSourceHeld(p.getSourceHold())))
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
 	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
 	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence &&
@@ -111,11 +133,19 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	return !isHeld && hasStartBuffer && !isEntryLate
 }
 
-// isSourceHeld reports whether the hold after a reconnect includes the source. After a short absence
+// getSourceHold returns the hold of a playlist of the source. A window without an ID has only one, which is a variant.
+func (p PartPlaylist) getSourceHold() time.Duration {
+	if p.IsVariant || p.windowID == 0 {
+		return sourceVariantHold
+	}
+	return sourceHold
+}
+
+// isSourceHeld reports whether a hold of the source after a reconnect is still running. After a short absence
 // its viewers still have a buffer, and a hold would make their blocking reloads time out.
-func (c *Channel) isSourceHeld() bool {
+func (c *Channel) isSourceHeld(hold time.Duration) bool {
 	held := c.findSegment(c.heldSequence)
-	return held != nil && !held.isSourceReleased && c.followsLongAbsence(held)
+	return held != nil && held.elapsedHold < hold && c.followsLongAbsence(held)
 }
 
 func (c *Channel) followsLongAbsence(s *segment) bool {
@@ -131,8 +161,11 @@ func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
 		return records
 	}
 	if held := c.findSegment(c.heldSequence); held != nil {
-		if c.isSourceHeld() && c.hasReached(held.savedAt+sourceHold, now) {
-			held.isSourceReleased = true
+		for _, hold := range [...]time.Duration{sourceHold, sourceVariantHold} {
+			if !c.isSourceHeld(hold) || !c.hasReached(held.savedAt+hold, now) {
+				continue
+			}
+			held.elapsedHold = hold
 			if len(records) == 0 || records[len(records)-1].Channel != c.id { // Only a record wakes the waiting requests.
 				records = append(records, Record{Kind: KindDue, Channel: c.id, Sequence: c.nextDueSequence})
 			}

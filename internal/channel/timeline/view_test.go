@@ -115,7 +115,23 @@ func TestPlayersWaitForAStartBuffer(t *testing.T) {
 		o.save(o.newSource("burst", index), 1)
 	}
 	o.advance(commitInterval)
-	require.Equal(t, []int{MultivariantIndex, SourceIndex}, listReady(o))
+	require.Equal(t, []int{MultivariantIndex}, listReady(o), "the source as a variant has one entry")
+	require.True(t, PartPlaylist{Channel: o.Channel, Rendition: SourceIndex, View: ViewFilled}.IsReady())
+}
+
+func TestSourceVariantStaysOneSegmentAheadOfALateRendition(t *testing.T) {
+	o := newOwner(t)
+	o.broadcastSegments("a", 3)
+	o.save(o.newSource("a", 3), 1)
+	o.advance(4 * time.Second)
+	o.save(o.newSource("a", 4), 1)
+	for _, c := range []*Channel{o.Channel, o.follower, o.restoreSnapshot().Channel} {
+		require.EqualValues(t, 4, c.GetVariant(SourceIndex, ViewFilled).GetPosition().NextSequence)
+		require.EqualValues(t, 5, c.GetVariant(SourceIndex, ViewGaps).GetPosition().NextSequence)
+		require.EqualValues(t, 5, PartPlaylist{Channel: c, Rendition: SourceIndex, View: ViewFilled}.GetPosition().NextSequence)
+	}
+	o.advance(testTiming.ResultTimeout - 4*time.Second)
+	require.EqualValues(t, 5, o.GetVariant(SourceIndex, ViewFilled).GetPosition().NextSequence)
 }
 
 func TestRenditionResumesAtTheDeadlineAfterAReconnect(t *testing.T) {
@@ -237,10 +253,10 @@ func TestStartBufferDoesNotDependOnTheFirstSegmentsDuration(t *testing.T) {
 		o.saveSegment(4*time.Second, 3_000_000, 1)
 		for _, duration := range durations {
 			o.advance(duration)
-			require.False(t, o.IsReady(SourceIndex, ViewFilled), "ready with %d entries", o.GetNextSequence())
+			require.False(t, PartPlaylist{Channel: o.Channel, Rendition: SourceIndex, View: ViewFilled}.IsReady(), "ready with %d entries", o.GetNextSequence())
 			o.saveSegment(duration, 3_000_000, 1)
 		}
 		o.advance(time.Millisecond)
-		require.True(t, o.IsReady(SourceIndex, ViewFilled))
+		require.True(t, PartPlaylist{Channel: o.Channel, Rendition: SourceIndex, View: ViewFilled}.IsReady())
 	}
 }

@@ -5,42 +5,21 @@ import "github.com/pocket-arena/sparecast/internal/channel/timeline"
 // Cache holds the media playlists of one channel, each rendered once per change. The zero value is empty.
 type Cache struct {
 	listingVersion uint64
-	texts          [][timeline.ViewCount][]byte // By ladder index + 1 and view.
-	partTexts      map[partKey][]byte
+	texts          map[timeline.PartPlaylist][]byte
 }
 
-// RenderMedia is the function of that name. The caller must not modify the result.
-func (cache *Cache) RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte {
-	cache.dropOutdated(c)
-	for len(cache.texts) <= rendition+1 {
-		cache.texts = append(cache.texts, [timeline.ViewCount][]byte{})
+// RenderPlaylist is the function of that name. The caller must not modify the result.
+func (cache *Cache) RenderPlaylist(p timeline.PartPlaylist) []byte {
+	if cache.texts == nil {
+		cache.texts = map[timeline.PartPlaylist][]byte{}
+	} else if cache.listingVersion != p.GetListingVersion() {
+		clear(cache.texts)
 	}
-	text := &cache.texts[rendition+1][view]
-	if *text == nil {
-		*text = RenderMedia(c, rendition, view)
+	cache.listingVersion = p.GetListingVersion()
+	text, isCached := cache.texts[p]
+	if !isCached {
+		text = RenderPlaylist(p)
+		cache.texts[p] = text
 	}
-	return *text
-}
-
-// RenderParts is the function of that name. The caller must not modify the result.
-func (cache *Cache) RenderParts(p timeline.PartPlaylist, view timeline.View) []byte {
-	if cache.dropOutdated(p.Channel); cache.partTexts == nil {
-		cache.partTexts = map[partKey][]byte{}
-	}
-	key := partKey{p, view}
-	if cache.partTexts[key] == nil {
-		cache.partTexts[key] = RenderParts(p, view)
-	}
-	return cache.partTexts[key]
-}
-
-type partKey struct {
-	playlist timeline.PartPlaylist
-	view     timeline.View
-}
-
-func (cache *Cache) dropOutdated(c *timeline.Channel) {
-	if cache.listingVersion != c.GetListingVersion() {
-		*cache = Cache{listingVersion: c.GetListingVersion()}
-	}
+	return text
 }

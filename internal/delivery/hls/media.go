@@ -12,9 +12,21 @@ import (
 
 var mediaHeader = fmt.Sprintf("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%.0f\n", media.TargetDuration.Seconds())
 
-// RenderMedia returns the playlist of a rendition, or of timeline.SourceIndex.
+// RenderPlaylist returns a media playlist, with parts if it has them.
+func RenderPlaylist(p timeline.PartPlaylist) []byte {
+	if p.HasParts() {
+		return RenderParts(p, p.View)
+	}
+	return renderSegments(p)
+}
+
+// RenderMedia returns all that a rendition, or timeline.SourceIndex, lists in a view, without parts.
 func RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte {
-	position := c.GetPosition(rendition, view)
+	return renderSegments(timeline.PartPlaylist{Channel: c, Rendition: rendition, View: view})
+}
+
+func renderSegments(p timeline.PartPlaylist) []byte {
+	c, rendition, view, position := p.Channel, p.Rendition, p.View, p.GetPosition()
 	text := append(make([]byte, 0, 192+(position.NextSequence-position.FirstSequence)*148), mediaHeader...)
 	if view <= timeline.ViewFilled {
 		// With HOLD-BACK, Media3 would adjust its speed to the dates, which lag after a reconnect.

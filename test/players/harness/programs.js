@@ -14,12 +14,9 @@ function startPlayer(command, logPath, parseLine, environment) {
   };
 }
 
-/**
- * FFmpeg decodes as fast as it can, so a frame is shown when it is both due and decoded. Its default
- * probe of 5 s misses the source when that is two segments ahead of a rendition.
- */
+/** FFmpeg decodes as fast as it can, so a frame is shown when it is both due and decoded. */
 export function startFFmpeg({url, logPath, inputArguments = []}) {
-  const command = ['ffmpeg', '-nostdin', '-nostats', '-hide_banner', '-threads', '1', '-analyzeduration', '10M', ...inputArguments, '-i', url,
+  const command = ['ffmpeg', '-nostdin', '-nostats', '-hide_banner', '-threads', '1', ...inputArguments, '-i', url,
     '-vf', 'showinfo=checksum=0', '-autoscale', '0', '-fps_mode', 'passthrough', '-enc_time_base:v', '1:90000', '-f', 'null', '-'];
   return startPlayer(command, logPath, (line, frames, errors) => {
     const match = line.match(/ pts: *(-?\d+) .* s:\d+x(\d+) /);

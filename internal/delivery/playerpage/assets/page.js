@@ -4,7 +4,7 @@ import {Channel, Recording, tokenStatuses} from './channel.js';
 import {Controls, getElement, setHidden} from './controls.js';
 import {LivePlayer, RecordingPlayer} from './player.js';
 
-const updateMilliseconds = 50;
+const updateMilliseconds = 100;
 const gapExplanations = {
   shed: 'encoders are in short supply',
   deadline: 'this segment was not encoded in time',
