@@ -83,5 +83,5 @@ addEventListener('hashchange', () => {
   getElement('playlist').href = applyToken(masterURL);
   if (tokenStatuses.includes(media.status)) media.status = 'connecting';
 });
-video.addEventListener('ended', update);
+for (const type of ['seeked', 'ended']) video.addEventListener(type, update);
 setInterval(update, updateMilliseconds);

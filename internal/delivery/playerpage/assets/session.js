@@ -134,13 +134,15 @@ export class LiveSession extends Stream {
     if (video.paused || video.playbackRate === 0 || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
     const isMediaGone = timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
     const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#bufferedSequence > this.#getSequence() + 1);
-    if (video.ended) this.#finish(this.hls.latestLevelDetails.endSN + 1);
+    // A stall leaves the last frames unplayed. They would show briefly once the end of the run is known.
+    const details = this.hls.latestLevelDetails, isAtEnd = details?.live === false && !video.paused && details.edge - video.currentTime < startupSeconds;
+    if (video.ended || isAtEnd) this.#finish(details.endSN + 1);
     else if (video.error) this.#finish(this.#getSequence() + 1);
     else if (isStuck) this.#finish(this.#getSequence());
 
     const lag = timeline.getTargetPosition() - this.getPosition();
     this.isShifted ||= video.paused && !video.ended && !this.isStarting && lag > maxCatchUpSeconds;
-    if (this.isStarting && this.#bufferedSequence >= 0 && (this.isShifted || lag > -startupSeconds - toleranceSeconds)) {
+    if (this.isStarting && this.#bufferedSequence >= 0 && !video.seeking && (this.isShifted || lag > -startupSeconds - toleranceSeconds)) {
       this.isStarting = false;
       startPlayback(video, this.preferences);
     }
