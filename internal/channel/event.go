@@ -16,6 +16,16 @@ const (
 	EventEnded   = "broadcast.ended"
 )
 
+// EventRecordingReady follows once a recording is complete and listed.
+const EventRecordingReady = "recording.ready"
+
+// ReadyRecording is the subject of EventRecordingReady.
+type ReadyRecording struct {
+	ID              string  `json:"id"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	PlaylistURL     string  `json:"playlist_url"`
+}
+
 // EventVersion is the format version of Event.
 const EventVersion = 1
 
@@ -23,9 +33,10 @@ const EventVersion = 1
 type Event struct {
 	Version int `json:"version"`
 	// ID is unique. The IDs of one channel sort in the order of its events.
-	ID        string    `json:"id"`
-	Type      string    `json:"type"`
-	Channel   string    `json:"channel"`
-	Broadcast string    `json:"broadcast"`
-	Time      time.Time `json:"time"` // Wall clock of the shard's owner; informational.
+	ID        string          `json:"id"`
+	Type      string          `json:"type"`
+	Channel   string          `json:"channel"`
+	Broadcast string          `json:"broadcast"`
+	Time      time.Time       `json:"time"` // Wall clock of the shard's owner; informational.
+	Recording *ReadyRecording `json:"recording,omitempty"`
 }

@@ -26,6 +26,7 @@ func NewRootCommand() *cobra.Command {
 		newPushCommand(),
 		newStatusCommand(),
 		newChannelCommand(),
+		newRecordingCommand(),
 		newSettingsCommand(),
 		newPoolCommand(),
 		newTokenCommand(),

@@ -36,7 +36,7 @@ import (
 
 // build constructs the components, each after those that it uses. It starts none.
 func (s *server) build() error {
-	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildHealth, s.buildMetadata, s.buildDialer, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
+	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildHealth, s.buildMetadata, s.buildDialer, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildArchive, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -91,7 +91,7 @@ func (s *server) buildMetadata() (err error) {
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
-		IsStoreFull: s.metadata.IsFull, ValidateSettings: s.validateSettings, Format: &s.format,
+		IsStoreFull: s.metadata.IsFull, HasArchive: s.config.Archive.URL != "", ValidateSettings: s.validateSettings, Format: &s.format,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)

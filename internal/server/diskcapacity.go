@@ -69,17 +69,9 @@ func (s *server) updateAdmissionDisk(writeRate float64) diskLoad {
 }
 
 func (s *server) describeDisk() (diskLoad, error) {
-	capacityBytes, err := s.measureDiskCapacity()
+	capacityBytes, _, err := s.divideDisk()
 	fullAt := s.diskFullAt.Load()
 	return diskLoad{capacityBytes, s.diskWriteRate.computeMean(), fullAt != nil && time.Since(*fullAt) < computeStorageTime(s.getSettings())}, err
-}
-
-func (s *server) measureDiskCapacity() (int64, error) {
-	availableBytes, err := s.replica.MeasureAvailableBytes()
-	if err != nil {
-		return 0, err
-	}
-	return s.replica.GetStatus().DiskBytes + availableBytes, nil
 }
 
 // rateWindow holds the samples between two polls by a neighbor.

@@ -25,6 +25,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.health.RegisterPeerRoutes(mux)
 	s.dialer.RegisterPeerRoutes(mux)
 	s.replica.RegisterPeerRoutes(mux)
+	s.archive.RegisterPeerRoutes(mux)
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
 	s.dispatcher.RegisterPeerRoutes(mux)

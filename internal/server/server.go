@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
@@ -68,6 +70,8 @@ type server struct {
 	pacer      *admission.Pacer
 	steering   *admission.Steering
 	origin     *origin.Origin
+	spool      *spool.Spool
+	archive    *archive.Service
 	thumbnails *thumbnail.Store
 	ingest     *ingest.Service
 	admin      *admin.Handler
@@ -209,6 +213,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.thumbnails.Run)
 	s.runTask(s.runQuarantineSaves)
 	s.runTask(s.shards.Run)
+	s.runTask(s.archive.Run)
 	s.runTask(func(ctx context.Context) {
 		s.shards.PublishFloors(ctx, func() time.Duration { return s.getSettings().Retention }, s.replica.SetFloors)
 	})
@@ -240,6 +245,9 @@ func (s *server) close() {
 	s.tasks.Wait()
 	if s.metadata != nil {
 		s.metadata.Close()
+	}
+	if s.spool != nil {
+		_ = s.spool.Close() // Its files are durable.
 	}
 	if s.replica != nil {
 		if err := s.replica.Close(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
@@ -26,6 +27,7 @@ type serverReport struct {
 	WorkerCount     int
 	PublisherCount  int
 	UnderReplicated int
+	Archive         *archive.Status
 	DiskFailing     bool
 	DiskFull        bool
 	Bottleneck      string
@@ -44,7 +46,8 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 		Bottleneck: string(s.getBottleneck()), Certificates: s.tls.listExpiringCertificates(), Settings: s.getSettings().DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
-		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full, Unresponsive: storage.Unresponsive,
+		Archive:         s.archive.GetStatus(),
+		UnderReplicated: storage.UnderReplicated + s.spool.CountUnderReplicated(), DiskFailing: storage.Failing, DiskFull: storage.Full, Unresponsive: storage.Unresponsive,
 	}, nil
 }
 
@@ -145,7 +148,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 			reports[index], status.ExpiringCertificates = report, report.Certificates
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
 			status.FailedShards, status.DiskFull, status.Unresponsive = report.FailedShards, report.DiskFull, report.Unresponsive
-			status.Bottleneck = report.Bottleneck
+			status.Bottleneck, status.Archive = report.Bottleneck, report.Archive
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}

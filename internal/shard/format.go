@@ -109,7 +109,9 @@ func (b *logBatch) CodeFields(c *wire.Codec) {
 		if c.IsDecoding() {
 			*state = newChannelState(b.settings, id, name)
 		}
-		(*state).log.CodeFields(c)
+		if (*state).log.CodeFields(c); c.Version() >= 4 {
+			(*state).recordings.CodeFields(c)
+		}
 	})
 	wire.Slice(c, &b.records, (*timeline.Record).CodeFields)
 }

@@ -51,6 +51,7 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 		p.records = state.log.Propose(p.records, now)
 	}
 	p.records = slices.DeleteFunc(p.records, func(r timeline.Record) bool { return s.channels[r.Channel].isDeleted })
+	m.proposeRecordings(p)
 	for _, state := range s.channels {
 		if state.isDeleted {
 			p.records = append(p.records, timeline.Record{Kind: timeline.KindDelete, Channel: state.id})

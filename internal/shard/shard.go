@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
@@ -24,6 +25,8 @@ type shard struct {
 	channels   map[channel.ID]*channelState
 	requests   []*request
 	openJobs   map[job.ID]openJob
+	// recordingChanges wait for the next commit.
+	recordingChanges []recordingChange
 
 	head         headRecord // Includes the batch in flight.
 	headRevision int64
@@ -36,10 +39,11 @@ type shard struct {
 }
 
 type channelState struct {
-	id        channel.ID
-	name      string
-	log       *timeline.Channel
-	playlists hls.Cache
+	id         channel.ID
+	name       string
+	log        *timeline.Channel
+	recordings recording.Log
+	playlists  hls.Cache
 	// changed holds the results of getChanged, from anyPlaylist on. Each is nil without waiters.
 	changed   [media.MaxRenditionCount - anyPlaylist]chan struct{}
 	jobQueues [media.MaxRenditionCount]jobQueue
@@ -79,7 +83,7 @@ func (s *shard) applyRecord(record *timeline.Record, commit timeline.Commit) err
 	}
 	if record.Kind == timeline.KindDelete {
 		delete(s.channels, record.Channel)
-	} else if err := state.log.Apply(record, commit); err != nil {
+	} else if err := state.recordings.Apply(state.log, record, commit); err != nil {
 		return err
 	}
 	state.notifyWaiters(record)

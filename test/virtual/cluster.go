@@ -110,7 +110,7 @@ func (c *Cluster) start(ctx context.Context, options Options, secrets config.Sec
 	var memberNames []string
 	for index := range cmp.Or(options.ServerCount, 3) {
 		name := fmt.Sprintf("s%d", index+1)
-		s := &Server{Name: name, URL: "http://" + name + ":80", Host: c.Network.AddHost(name), Disk: vfstest.NewDisk(options.Seed), cluster: c}
+		s := &Server{Name: name, URL: "http://" + name + ":80", Host: c.Network.AddHost(name), Disk: vfstest.NewDisk(options.Seed), SpoolDisk: vfstest.NewDisk(options.Seed), cluster: c}
 		c.Servers = append(c.Servers, s)
 		if index < cmp.Or(options.MemberCount, 3) {
 			memberNames = append(memberNames, name)

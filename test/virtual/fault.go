@@ -38,7 +38,7 @@ var (
 var (
 	EmptyDisk = Fault{"empty disk", func(c *Cluster, s *Server) func() {
 		s.LosePower()
-		s.Disk = vfstest.NewDisk(c.Random.Uint64())
+		s.Disk, s.SpoolDisk = vfstest.NewDisk(c.Random.Uint64()), vfstest.NewDisk(c.seed)
 		return s.Start
 	}}
 	// OldDisk lets the server run on, and then restarts it with the disk of the fault's beginning.

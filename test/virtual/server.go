@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ type Server struct {
 	Host      *nettest.Host
 	Process   *nettest.Process
 	Disk      *vfstest.Disk // Start mounts it.
+	SpoolDisk *vfstest.Disk
 
 	// Metadata injects faults into the calls and watches of the latest process.
 	Metadata *kvtest.Client
@@ -41,13 +43,13 @@ type Server struct {
 
 // Start starts a new process, and does not wait for it.
 func (s *Server) Start() {
-	process, disk := s.Host.StartProcess(), s.Disk.Mount()
+	process, disks := s.Host.StartProcess(), map[string]vfs.Directory{"objects": s.Disk.Mount(), "spool": s.SpoolDisk.Mount()}
 	s.Disk.SetHook(s.impairDisk)
 	metadata := s.cluster.group.store.NewClient()
 	environment := server.Environment{
 		Listen:        func(address string, _ int) (net.Listener, error) { return process.Listen(address) },
 		DialContext:   process.DialContext,
-		OpenDirectory: func(string) (vfs.Directory, error) { return disk, nil },
+		OpenDirectory: func(path string) (vfs.Directory, error) { return disks[filepath.Base(path)], nil },
 		ReadFile:      func(string) ([]byte, error) { return nil, fs.ErrNotExist },
 		ReplaceFile:   func(string, []byte) error { return nil },
 		OpenMetadata: func(options etcd.Options) (server.Metadata, error) {
@@ -79,6 +81,7 @@ func (s *Server) Kill() {
 	s.stop()
 	s.Process.Kill()
 	s.Disk.Crash()
+	s.SpoolDisk.Crash()
 }
 
 // LosePower silences the machine until Start, and loses a part of the unsynced writes.
@@ -86,6 +89,7 @@ func (s *Server) LosePower() {
 	s.stop()
 	s.Process.PowerOff()
 	s.Disk.LosePower()
+	s.SpoolDisk.LosePower()
 }
 
 // SetSyncLatency sets the duration of each sync, of the object store and of the etcd member.

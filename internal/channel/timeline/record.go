@@ -34,14 +34,17 @@ const (
 
 	KindPart        RecordKind = 15 // Opens the source segment at Sequence, or appends parts to it.
 	KindVariantPart RecordKind = 16 // Commits one part of the segment at Sequence in every rendition.
+
+	KindRecording RecordKind = 24 // Its Payload is for package recording, and changes no playlist.
 )
 
 // Record is one decision in a shard's log.
 type Record struct {
 	Kind          RecordKind
 	Channel       channel.ID
-	Sequence      int64 // For KindSource, KindPart, KindVariantPart, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
-	Rendition     int   // For KindEntry.
+	Sequence      int64  // For KindSource, KindPart, KindVariantPart, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
+	Rendition     int    // For KindEntry.
+	Payload       []byte // For KindRecording.
 	source        *sourceRecord
 	decision      *decision
 	session       *Session
@@ -96,6 +99,8 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 	case KindVariantPart:
 		wire.Int(codec, &r.partIndex)
 		codePartDecisions(&r.partDecisions, codec)
+	case KindRecording:
+		wire.Bytes(codec, &r.Payload)
 	case KindOpenSession, KindDropSession:
 		if codec.IsDecoding() {
 			r.session = new(Session)

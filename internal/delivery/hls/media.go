@@ -82,8 +82,12 @@ func appendSegment(text []byte, entry *timeline.ListedEntry, view timeline.View)
 	}
 	text = appendDuration(append(text, "#EXTINF:"...), entry.Duration)
 	text = append(text, ",\n../"+SegmentDirectory+"/"...)
+	return append(appendSegmentName(text, entry), '\n')
+}
+
+func appendSegmentName(text []byte, entry *timeline.ListedEntry) []byte {
 	if entry.Pieces != nil {
-		return append(appendPieces(text, entry.Pieces), '\n')
+		return appendPieces(text, entry.Pieces)
 	}
 	if entry.NeedsIDR {
 		text = append(text, IDRPrefix...)
@@ -91,5 +95,5 @@ func appendSegment(text []byte, entry *timeline.ListedEntry, view timeline.View)
 	for _, earlier := range entry.Preroll {
 		text = append(earlier.AppendToken(text), PrerollSeparator...)
 	}
-	return append(entry.Object.AppendToken(text), ".ts\n"...)
+	return append(entry.Object.AppendToken(text), ".ts"...)
 }

@@ -85,6 +85,7 @@ type Origin struct {
 	connections  socket.Quota
 	requestCount atomic.Int64
 	offline      offlineChannels
+	archive      Archive
 	tokens       *playbacktoken.Verifier
 	// Responses that are joined with a preroll share no memory, and have a limit of their own.
 	transfers, joinedTransfers transferSet
@@ -128,6 +129,8 @@ func (o *Origin) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET /hls/{channel}/"+hls.ThumbnailFileName, o.forChannel(o.serveThumbnail))
 	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
 	router.HandleFunc("GET /hls/{channel}/"+hls.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
+	router.HandleFunc("GET /hls/{channel}/"+hls.RewindFileName, o.forChannel(o.serveArchive))
+	router.HandleFunc("GET /hls/{channel}/{recording}/{directory}/{file}", o.forChannel(o.serveArchive))
 	router.HandleFunc("GET /hls/{channel}/cache-scope", o.serveCacheScope)
 	o.LimitRoutes(router).HandleFunc("OPTIONS /hls/", servePreflight)
 }

@@ -36,7 +36,9 @@ func (o *Origin) serveMultivariant(listsGaps func() bool) channelHandler {
 }
 
 func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-	if strings.HasSuffix(r.PathValue("playlist"), hls.PartSuffix) {
+	if strings.HasPrefix(r.PathValue("rendition"), hls.RecordingPrefix) {
+		return o.serveArchive(w, r, target)
+	} else if strings.HasSuffix(r.PathValue("playlist"), hls.PartSuffix) {
 		return o.servePart(w, r, target)
 	}
 	query, err := o.parseQuery(r, target)

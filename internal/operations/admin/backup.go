@@ -4,16 +4,24 @@ import (
 	"cmp"
 	"net/http"
 
+	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
 
 func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 	backup, err := h.registry.CreateBackup(r.Context())
-	return http.StatusOK, backup, err
+	file := backupFile{Backup: backup}
+	if err == nil && h.archive != nil {
+		file.Recordings, err = h.archive.CreateBackup(r.Context())
+	}
+	return http.StatusOK, file, err
 }
 
 func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
-	backup, err := decodeBody[registry.Backup](r, maxBulkBodySize)
+	backup, err := decodeBody[backupFile](r, maxBulkBodySize)
+	if err == nil {
+		err = archive.ValidateBackup(backup.Recordings)
+	}
 	if err != nil {
 		return 0, nil, err
 	}
@@ -23,7 +31,10 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	options.RevivesDeleted = r.URL.Query().Has("skip_deleted") && !skipsDeleted
-	result, err := h.registry.Restore(r.Context(), backup, options)
+	result, err := h.registry.Restore(r.Context(), backup.Backup, options)
+	if err == nil && len(backup.Recordings) > 0 {
+		err = h.restoreRecordings(r.Context(), backup.Recordings, &result)
+	}
 	if err == nil {
 		h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped)
 	}

@@ -17,6 +17,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
@@ -69,6 +71,7 @@ type Handler struct {
 	derivePassphrase func(channel.Channel) string
 	resolveSettings  func(registry.Settings) map[string]any
 	getLatencyMode   func() channel.LatencyMode
+	archive          *archive.Service
 }
 
 // NewHandler validates options.
@@ -107,6 +110,7 @@ func validateQuery(r *http.Request, knownNames []string) error {
 
 // RegisterRoutes registers the routes, each behind RequireAdmin.
 func (h *Handler) RegisterRoutes(router httpapi.Router) {
+	h.registerExports(router)
 	for pattern, serve := range map[string]route{
 		"GET /v1/channels":                            h.listChannels,
 		"PUT /v1/channels/{channel}":                  h.putChannel,
@@ -118,6 +122,12 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"GET /v1/signing-keys":                        h.listSigningKeys,
 		"POST /v1/signing-keys":                       h.createSigningKey,
 		"DELETE /v1/signing-keys/{id}":                h.revokeSigningKey,
+		"GET /v1/channels/{channel}/recordings":       h.listArchive(catalog.KindRecording),
+		"GET /v1/channels/{channel}/clips":            h.listArchive(catalog.KindClip),
+		"GET /v1/channels/{channel}/evidence":         h.listArchive(catalog.KindEvidence),
+		"POST /v1/channels/{channel}/clips":           h.createClip,
+		"GET /v1/recordings/{id}":                     h.getRecording,
+		"DELETE /v1/recordings/{id}":                  h.deleteRecording,
 		"PUT /v1/viewers":                             h.updateViewers,
 		"GET /v1/pools":                               h.listPools,
 		"GET /v1/pools/{pool}":                        h.getPool,
@@ -200,11 +210,11 @@ func WriteError(w http.ResponseWriter, err error) {
 		status, err = http.StatusUnauthorized, fmt.Errorf("admin %w", err)
 	case errors.Is(err, errBodyTimeout):
 		status = http.StatusRequestTimeout
-	case errors.Is(err, registry.ErrInvalidArgument):
+	case errors.Is(err, registry.ErrInvalidArgument), errors.Is(err, archive.ErrInvalidArgument):
 		status = http.StatusBadRequest
-	case errors.Is(err, registry.ErrNotFound), errors.Is(err, channel.ErrNotFound):
+	case errors.Is(err, registry.ErrNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, archive.ErrNotFound):
 		status = http.StatusNotFound
-	case errors.Is(err, registry.ErrConflict):
+	case errors.Is(err, registry.ErrConflict), errors.Is(err, archive.ErrConflict):
 		status = http.StatusConflict
 	case errors.Is(err, registry.ErrPreconditionFailed):
 		status = http.StatusPreconditionFailed

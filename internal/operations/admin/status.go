@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
@@ -106,7 +107,8 @@ type ServerStatus struct {
 	DiskFailing     bool `json:"disk_failing"`
 	DiskFull        bool `json:"disk_full,omitempty"`
 	// Unresponsive names the servers that this one's writes do not wait for, although they would add a zone.
-	Unresponsive []string `json:"unresponsive,omitempty"`
+	Unresponsive []string        `json:"unresponsive,omitempty"`
+	Archive      *archive.Status `json:"archive,omitempty"`
 	// Bottleneck is "cpu" or "disk_or_link" while the server is saturated.
 	Bottleneck string `json:"bottleneck,omitempty"`
 	// Renditions counts the entries that this server has listed since it started.

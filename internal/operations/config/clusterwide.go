@@ -9,7 +9,7 @@ import (
 )
 
 // clusterWideKeyPattern matches the keys besides the live ones that must be equal on all servers, except during a rolling restart.
-var clusterWideKeyPattern = regexp.MustCompile(`^(encoder\.kind|ladder|members)$`)
+var clusterWideKeyPattern = regexp.MustCompile(`^(encoder\.kind|ladder|members|archive\.url)$`)
 
 // DescribeClusterWideSettings returns a short text for each such key, which is equal for equal values. A list, a secret
 // or a URL, which may hold a credential, is given as a keyed digest.
@@ -29,7 +29,7 @@ func (c Config) DescribeClusterWideSettings(secrets Secrets) map[string]string {
 	for key, field := range c.indexFields() {
 		switch {
 		case !clusterWideKeyPattern.MatchString(key) && !liveKeyPattern.MatchString(key):
-		case field.Kind() == reflect.Slice || key == "webhook.url":
+		case field.Kind() == reflect.Slice || key == "webhook.url" || key == "archive.url":
 			settings[key] = computeDigest(field.Interface())
 		default:
 			settings[key] = fmt.Sprint(field.Interface())

@@ -39,6 +39,7 @@ type Config struct {
 	Listen              Listen              `yaml:"listen"`
 	Advertise           Advertise           `yaml:"advertise"`
 	Storage             Storage             `yaml:"storage"`
+	Archive             Archive             `yaml:"archive"`
 	Limits              Limits              `yaml:"limits"`
 	TLS                 TLS                 `yaml:"tls"`
 	AllowPlaintext      bool                `yaml:"allow_plaintext"`
@@ -168,6 +169,7 @@ func NewDefault() Config {
 		Members:         []Member{},
 		Listen:          PortRange{Host: "127.0.0.1", BasePort: DefaultBasePort}.BuildListen(false),
 		Storage:         Storage{MemoryLimit: 1 << 30},
+		Archive:         Archive{RetentionDays: 30},
 		Limits:          Limits{Connections: 50_000, Workers: 20_000, Channels: 10_000, Utilization: 0.8},
 		TLS:             TLS{PublicWithoutSNI: true},
 		Webhook:         Webhook{MaxAge: 24 * time.Hour},

@@ -12,7 +12,7 @@ import (
 )
 
 // liveKeyPattern matches the cluster-wide keys that change while a server runs, through the API or on SIGHUP.
-var liveKeyPattern = regexp.MustCompile(`^(retention|reconnect_window|commit_interval|latency_mode|master_lists_gaps|allow_direct_playback|webhook\..*|encoder\.(economy|slow|\w+\..*))$`)
+var liveKeyPattern = regexp.MustCompile(`^(retention|reconnect_window|commit_interval|latency_mode|master_lists_gaps|allow_direct_playback|archive\.retention_days|webhook\..*|encoder\.(economy|slow|\w+\..*))$`)
 
 // ListLiveSettings returns the values of the live keys. Each is a JSON scalar, and its text is valid for Set.
 func (c Config) ListLiveSettings() map[string]any {

@@ -84,7 +84,7 @@ func (c *Config) listPaths() []*string {
 	return []*string{
 		&c.DataDirectory, &c.TLS.CA, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.PublicCertificate, &c.TLS.PublicKey,
 		&c.Secrets.ClusterSecretFile, &c.Secrets.AdminTokenFile, &c.Secrets.JoinTokenFile,
-		&c.Secrets.OriginSecretFile, &c.Secrets.WebhookSecretFile,
+		&c.Secrets.OriginSecretFile, &c.Secrets.WebhookSecretFile, &c.Secrets.ArchiveCredentialsFile,
 	}
 }
 

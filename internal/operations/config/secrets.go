@@ -15,6 +15,8 @@ type SecretFiles struct {
 	JoinTokenFile     string `yaml:"join_token_file"`
 	OriginSecretFile  string `yaml:"origin_secret_file"`
 	WebhookSecretFile string `yaml:"webhook_secret_file"`
+	// ArchiveCredentialsFile has the format of ~/.aws/credentials, and only package bucket reads it.
+	ArchiveCredentialsFile string `yaml:"archive_credentials_file"`
 }
 
 // Secrets holds the contents of SecretFiles. A secret without a file is empty.

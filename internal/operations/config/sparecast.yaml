@@ -103,6 +103,18 @@ storage:
   # Disk space for segments. New writes are refused above it. 0 leaves only the filesystem's limit.
   disk_limit: 0
 
+# Recordings, clips and the evidence of bans. The first two keys must be equal on all servers.
+archive:
+  # s3://BUCKET[/PREFIX], with ?endpoint=https://HOST:PORT&region=NAME for another service than Amazon's; or file:///DIRECTORY.
+  # On several hosts, the directory must exist on a filesystem that all of them mount, and the URL needs ?shared=true.
+  # If empty, no channel can be recorded or clipped, and evidence stays in the spool.
+  url: ""
+  # Files are deleted this many days after they became ready. 0 keeps them for ever.
+  retention_days: 30
+  # This server's disk space for what the archive cannot take, out of that for segments, and at most half of it.
+  # 0 is enough for five minutes of a tenth of the channels that the disk admits: a fifth with the default retention.
+  spool_limit: 0
+
 # Limits of this server. Requests above them are refused.
 limits:
   # Open connections per listener (4096 for etcd); at most one per 64 KiB of the heap that memory leaves.
@@ -147,9 +159,11 @@ secrets:
   origin_secret_file: ""
   # Signs webhooks. Required with webhook.url.
   webhook_secret_file: ""
+  # For s3://, in the format of ~/.aws/credentials, profile default. If empty, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY apply.
+  archive_credentials_file: ""
 
 webhook:
-  # Receives broadcast.started and broadcast.ended. If empty, no events are recorded.
+  # Receives broadcast.started, broadcast.ended and recording.ready. If empty, no events are recorded.
   url: ""
   # An event is discarded after delivery has been pending for this long.
   max_age: 24h

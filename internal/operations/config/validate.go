@@ -49,6 +49,7 @@ func (c Config) Validate() error {
 	c.validateMembers(v)
 	c.validateListeners(v)
 	c.validateSecurity(v)
+	c.validateArchive(v)
 	return errors.Join(v.errs...)
 }
 
@@ -61,6 +62,7 @@ func (c Config) validateLiveKeys() error {
 	// A shorter window would end a broadcast between two punctual segments.
 	requireRange(v, "reconnect_window", c.ReconnectWindow, media.TargetDuration+time.Second, time.Hour)
 	requireRange(v, "commit_interval", c.CommitInterval, time.Millisecond, time.Second)
+	requireRange(v, "archive.retention_days", c.Archive.RetentionDays, 0, 36_500)
 	requireRange(v, "webhook.max_age", c.Webhook.MaxAge, time.Second, 7*24*time.Hour)
 	if c.Webhook.URL != "" {
 		// The URL is not quoted, because it may hold a credential.

@@ -33,7 +33,7 @@ func listSharedFiles(template config.Config) []string {
 	secrets := template.Secrets
 	return slices.DeleteFunc([]string{
 		template.TLS.CA, template.TLS.PublicCertificate, template.TLS.PublicKey,
-		secrets.ClusterSecretFile, secrets.AdminTokenFile, secrets.JoinTokenFile, secrets.WebhookSecretFile, secrets.OriginSecretFile,
+		secrets.ClusterSecretFile, secrets.AdminTokenFile, secrets.JoinTokenFile, secrets.WebhookSecretFile, secrets.OriginSecretFile, secrets.ArchiveCredentialsFile,
 	}, func(name string) bool { return !filepath.IsLocal(name) || name == certificateName || name == keyName })
 }
 

@@ -117,6 +117,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	acceptPartResults.register(procedures, r.manager)
 	findPart.register(procedures, r.manager)
 	findSource.register(procedures, r.manager)
+	readRecordings.register(procedures, r.manager)
 	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
 	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
 }

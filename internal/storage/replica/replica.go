@@ -20,6 +20,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -174,6 +175,9 @@ func (r *Replica) Close() error {
 // SetFloors allows the deletion of every object whose Key.Revision is below the element for its
 // channel's shard. Such objects can no longer be read or written.
 func (r *Replica) SetFloors(floors []int64) { r.store.SetFloors(floors) }
+
+// IsExpired reports whether key is below its floor.
+func (r *Replica) IsExpired(key object.Key) bool { return r.store.IsExpired(key) }
 
 // GetStatus returns the current counters.
 func (r *Replica) GetStatus() Status {

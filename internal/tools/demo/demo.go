@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"os/exec"
 	"sync"
 	"time"
@@ -105,7 +106,11 @@ func startServers(ctx context.Context, options Options) (*localcluster.Cluster, 
 	if err != nil {
 		return nil, err
 	}
-	overrides := options.Overrides
+	archiveDirectory, err := filepath.Abs(filepath.Join(options.DataDirectory, "archive"))
+	if err != nil {
+		return nil, err
+	}
+	overrides := append([]string{"archive.url=" + config.FormatDirectoryURL(archiveDirectory)}, options.Overrides...)
 	if options.CyclesWorkers && options.Encoder == encoder.KindSynthetic {
 		roundCount, err := calibrateLoad(ctx, options)
 		if err != nil {

@@ -1,0 +1,106 @@
+// Package s3test has S3 servers for tests: one in memory with faults, and SeaweedFS.
+package s3test
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The credentials that both servers accept, and their bucket.
+const (
+	AccessKey = "TESTACCESSKEY0123456"
+	SecretKey = "test-secret-key-0123456789"
+	Bucket    = "recordings"
+)
+
+// WriteCredentials returns the path of a credentials file.
+func WriteCredentials(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", AccessKey, SecretKey), 0o600))
+	return path
+}
+
+// FormatURL returns the archive URL for a server's base URL.
+func FormatURL(endpoint string) string {
+	return "s3://" + Bucket + "/site?region=us-east-1&endpoint=" + endpoint
+}
+
+// Memory serves the requests of package bucket, and checks no signature. The zero value is empty.
+type Memory struct {
+	// IsRefusing makes every request fail, with a message that quotes the credentials.
+	IsRefusing atomic.Bool
+	// Latency delays each response, in nanoseconds.
+	Latency  atomic.Int64
+	PutCount atomic.Int64
+
+	mutex sync.Mutex
+	files map[string][]byte
+}
+
+// ListKeys returns the sorted keys that contain text.
+func (m *Memory) ListKeys(text string) []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.files)), func(key string) bool { return !strings.Contains(key, text) })
+}
+
+func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	select {
+	case <-time.After(time.Duration(m.Latency.Load())):
+	case <-r.Context().Done():
+		return
+	}
+	switch key := strings.TrimPrefix(r.URL.Path, "/"+Bucket+"/"); {
+	case err != nil || m.IsRefusing.Load():
+		w.WriteHeader(http.StatusForbidden)
+		fmt.Fprintf(w, "<Error><Code>AccessDenied</Code><Message>refused %s with %s</Message></Error>", AccessKey, SecretKey)
+	case r.Method == http.MethodPut:
+		m.PutCount.Add(1)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.files == nil {
+			m.files = map[string][]byte{}
+		}
+		m.files[key] = body
+	case r.Method == http.MethodPost:
+		var request struct{ Object []struct{ Key string } }
+		_ = xml.Unmarshal(body, &request) // Package minio has written it.
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		for _, object := range request.Object {
+			delete(m.files, object.Key)
+		}
+		fmt.Fprint(w, "<DeleteResult></DeleteResult>")
+	case key == "":
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, key := range m.ListKeys(r.URL.Query().Get("prefix")) {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+	default:
+		m.mutex.Lock()
+		content, exists := m.files[key]
+		m.mutex.Unlock()
+		if !exists {
+			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
+			return
+		}
+		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(content))
+	}
+}

@@ -1,0 +1,206 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// Sizes of a list's pages.
+const (
+	DefaultListSize = 100
+	MaxListSize     = 1000
+)
+
+// Summary describes a recording, a clip or evidence in the API.
+type Summary struct {
+	ID              string    `json:"id"`
+	Channel         string    `json:"channel"`
+	State           string    `json:"state"` // recording or ready.
+	StartedAt       time.Time `json:"started_at"`
+	DurationSeconds float64   `json:"duration_seconds"`
+	// GapSeconds is the part of the duration that was lost.
+	GapSeconds float64 `json:"gap_seconds,omitempty"`
+	// Withdrawn says that a ban has hidden the broadcast for good.
+	Withdrawn bool   `json:"withdrawn,omitempty"`
+	Recording string `json:"recording,omitempty"` // That a clip was cut from.
+	// PlaylistURL is empty for evidence, whose MP4URL needs an admin token, as every ExportURL does.
+	PlaylistURL string `json:"playlist_url,omitempty"`
+	MP4URL      string `json:"mp4_url,omitempty"`
+	ExportURL   string `json:"export_url"`
+}
+
+func summarizeItem(item *catalog.Item) Summary {
+	sum, exportPath := recording.SumPages(item.Pages), "/v1/recordings/"+item.ID.String()
+	summary := Summary{
+		ID: item.ID.String(), Channel: item.ChannelName, State: "ready", StartedAt: item.GetDate().Truncate(time.Millisecond), Withdrawn: item.IsWithdrawn,
+		DurationSeconds: sum.Duration.Seconds(), GapSeconds: sum.LostDuration.Seconds(), ExportURL: exportPath + "/source.ts",
+	}
+	mp4URL := exportPath + "/" + mp4FileName
+	if item.Kind != catalog.KindEvidence {
+		summary.PlaylistURL, mp4URL = formatURL(item, hls.MultivariantFileName), formatURL(item, mp4FileName)
+	}
+	if item.HasMP4 {
+		summary.MP4URL = mp4URL
+	}
+	if item.Parent != 0 {
+		summary.Recording = item.Parent.String()
+	}
+	return summary
+}
+
+// describeItem asks the owner about an unfinished recording. Without an answer, that has no duration.
+func (s *Service) describeItem(ctx context.Context, item *catalog.Item) Summary {
+	if item.State != catalog.StateWriting {
+		return summarizeItem(item)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
+	defer cancel()
+	x, err := s.readIndex(ctx, item)
+	if err == nil && x.item.State == catalog.StateReady {
+		return summarizeItem(x.item)
+	}
+	summary := summarizeItem(item)
+	if summary.State = "recording"; err == nil {
+		summary.DurationSeconds, summary.GapSeconds = x.GetDuration().Seconds(), recording.SumPages(x.Pages).LostDuration.Seconds()
+	}
+	return summary
+}
+
+// ListItems returns a page of a channel's items, newest first. next is the value of after for the next page, or "".
+func (s *Service) ListItems(ctx context.Context, id channel.ID, kind catalog.Kind, after string, limit int) (summaries []Summary, next string, err error) {
+	const cursorLayout = "%d_%d_%d"
+	var cursor *catalog.Cursor
+	if after != "" {
+		cursor = new(catalog.Cursor)
+		if _, err := fmt.Sscanf(after, cursorLayout, &cursor.Order, &cursor.FirstSequence, &cursor.ID); err != nil {
+			return nil, "", fmt.Errorf("%w: after is %.80q, expected the field next of the previous page", ErrInvalidArgument, after)
+		}
+	}
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return nil, "", err
+	}
+	items := s.catalog.ListItems(id, kind, cursor, limit+1, (*catalog.Item).IsListed)
+	if len(items) > limit {
+		items = items[:limit]
+		last := items[limit-1].GetCursor()
+		next = fmt.Sprintf(cursorLayout, last.Order, last.FirstSequence, uint64(last.ID))
+	}
+	summaries = make([]Summary, len(items))
+	for index, item := range items {
+		summaries[index] = s.describeItem(ctx, item)
+	}
+	return summaries, next, nil
+}
+
+// findAdminItem returns a listed item of a channel that exists, banned or not.
+func (s *Service) findAdminItem(ctx context.Context, idText string) (*catalog.Item, error) {
+	var id recording.ID
+	if err := id.UnmarshalText([]byte(idText)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	item, err := s.findItem(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if isDeleted, err := s.options.Registry.IsDeleted(ctx, item.Channel); err != nil || isDeleted {
+		return nil, cmp.Or(err, newMissingItemError(id))
+	}
+	return item, nil
+}
+
+// GetItem describes an item of any kind.
+func (s *Service) GetItem(ctx context.Context, id string) (Summary, error) {
+	item, err := s.findAdminItem(ctx, id)
+	if err != nil {
+		return Summary{}, err
+	}
+	return s.describeItem(ctx, item), nil
+}
+
+// DeleteItem hides an item of any kind, and the clips that were cut from it. It succeeds again until the item is purged.
+func (s *Service) DeleteItem(ctx context.Context, idText string) error {
+	var id recording.ID
+	if err := id.UnmarshalText([]byte(idText)); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return err
+	}
+	item := s.catalog.FindItem(id)
+	if item == nil {
+		return newMissingItemError(id)
+	}
+	// The clips are listed afterward, so one that is being cut either is among them or sees the deletion.
+	if err := cmp.Or(s.markDeleted(ctx, id), s.catalog.Confirm(ctx)); err != nil {
+		return err
+	}
+	var clipIDs []recording.ID
+	for _, clip := range s.catalog.ListItems(item.Channel, catalog.KindClip, nil, math.MaxInt, func(clip *catalog.Item) bool { return clip.Parent == id }) {
+		clipIDs = append(clipIDs, clip.ID)
+	}
+	if len(clipIDs) == 0 {
+		return nil
+	}
+	return s.markDeleted(ctx, clipIDs...)
+}
+
+// OpenMP4 returns the MP4 file of a clip or of evidence.
+func (s *Service) OpenMP4(ctx context.Context, id string) (origin.ArchivedFile, error) {
+	item, err := s.findAdminItem(ctx, id)
+	if err == nil && !item.HasMP4 {
+		err = fmt.Errorf("%w: %s has no MP4 file; export source.ts instead", ErrNotFound, item.ID)
+	}
+	if err != nil {
+		return origin.ArchivedFile{}, err
+	}
+	return s.openStoredFile(ctx, item.GetDirectory()+"/"+mp4FileName, "video/mp4")
+}
+
+// OpenSource returns the size of an item's source segments, and a function that writes them in order.
+func (s *Service) OpenSource(ctx context.Context, id string) (size int64, writeTo func(io.Writer) error, err error) {
+	item, err := s.findAdminItem(ctx, id)
+	if err != nil {
+		return 0, nil, err
+	}
+	x, err := s.readIndex(ctx, item)
+	if err != nil {
+		return 0, nil, err
+	}
+	playlist, err := s.readPlaylist(ctx, x)
+	if err != nil {
+		return 0, nil, err
+	}
+	for _, entry := range playlist.Entries {
+		if !entry.IsLost() {
+			size += int64(entry.SourceSize)
+		}
+	}
+	return size, func(output io.Writer) error {
+		for position, entry := range playlist.Entries {
+			if entry.IsLost() {
+				continue
+			}
+			content, err := s.readMedia(ctx, x, x.FirstSequence+int64(position), media.SourceName)
+			if err != nil {
+				return err
+			}
+			_, err = output.Write(content.Bytes())
+			if content.Release(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, nil
+}

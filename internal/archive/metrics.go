@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+)
+
+type metrics struct {
+	archivedBytes, spooledBytes, lostFiles, purged prometheus.Counter
+	completed                                      map[catalog.Kind]prometheus.Counter
+}
+
+func newMetrics(s *Service) *metrics {
+	factory := promauto.With(s.options.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_archive_" + name, Help: help})
+	}
+	addGauge := func(name, help string, read func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sparecast_archive_" + name, Help: help}, func() float64 { return float64(read()) })
+	}
+	addGauge("recordings", "Recordings that this server is writing.", s.recordingCount.Load)
+	addGauge("spool_bytes", "Size of this server's copies in the spool.", s.options.Spool.GetUsedBytes)
+	addGauge("spool_limit_bytes", "This server's quota for the spool.", s.options.Spool.GetQuota)
+	addGauge("failing", "1 while this server's uploads to archive.url fail.", func() int64 {
+		if s.storage.getFailure() != "" {
+			return 1
+		}
+		return 0
+	})
+	written := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "sparecast_archive_written_bytes_total", Help: "Size of the files written to the archive, and to the spool instead.",
+	}, []string{"destination"})
+	completed := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "sparecast_archive_completed_total", Help: "Recordings, clips and evidence of bans that became ready.",
+	}, []string{"kind"})
+	m := &metrics{
+		archivedBytes: written.WithLabelValues("archive"), spooledBytes: written.WithLabelValues("spool"),
+		lostFiles: newCounter("lost_segments_total", "Sources and renditions that expired before they were stored. Each is a gap in a recording."),
+		purged:    newCounter("purged_total", "Recordings, clips and evidence of bans whose files were deleted."),
+		completed: map[catalog.Kind]prometheus.Counter{},
+	}
+	for _, kind := range []catalog.Kind{catalog.KindRecording, catalog.KindClip, catalog.KindEvidence} {
+		m.completed[kind] = completed.WithLabelValues(string(kind))
+	}
+	return m
+}
+
+// Status is one server's view of the archive.
+type Status struct {
+	Recordings      int   `json:"recordings"` // That this server is writing.
+	SpoolBytes      int64 `json:"spool_bytes"`
+	SpoolLimitBytes int64 `json:"spool_limit_bytes"`
+	// Error says why uploads fail, while they do.
+	Error string `json:"error,omitempty"`
+}
+
+// GetStatus needs no quorum. It returns nil while there is neither an archive nor evidence.
+func (s *Service) GetStatus() *Status {
+	if s.options.Bucket == nil && s.options.Spool.GetUsedBytes() == 0 {
+		return nil
+	}
+	return &Status{int(s.recordingCount.Load()), s.options.Spool.GetUsedBytes(), s.options.Spool.GetQuota(), s.storage.getFailure()}
+}

@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+func formatURL(item *catalog.Item, fileName string) string {
+	return hls.FormatRecordingURL(item.ChannelName, item.ID.String(), fileName)
+}
+
+// isVisible reports whether viewers of target, which is not banned now, may have an item.
+func isVisible(item *catalog.Item, target *channel.Channel) bool {
+	// The owner may not have marked the item yet if the ban was short.
+	isWithdrawn := item.IsWithdrawn || item.State == catalog.StateWriting && int64(item.Window) < target.BanEndRevision
+	return item.Channel == target.ID && item.Kind != catalog.KindEvidence && item.IsListed() && !isWithdrawn
+}
+
+// OpenFile implements origin.Archive.
+func (s *Service) OpenFile(ctx context.Context, target channel.Channel, path string) (origin.ArchivedFile, error) {
+	file, err := s.openViewerFile(ctx, &target, path)
+	if errors.Is(err, ErrNotFound) {
+		err = origin.NewNotFoundError(strings.TrimPrefix(err.Error(), ErrNotFound.Error()+": "))
+	}
+	return file, err
+}
+
+func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, path string) (file origin.ArchivedFile, err error) {
+	if path == hls.RewindFileName {
+		return s.openRewindPlaylist(ctx, target)
+	}
+	idText, path, _ := strings.Cut(strings.TrimPrefix(path, hls.RecordingPrefix), "/")
+	var id recording.ID
+	if err := id.UnmarshalText([]byte(idText)); err != nil {
+		return file, fmt.Errorf("%w: recording's %w", ErrNotFound, err)
+	}
+	item, err := s.findItem(ctx, id)
+	if err != nil {
+		return file, err
+	} else if !isVisible(item, target) {
+		return file, newMissingItemError(id)
+	}
+	directory, name, _ := strings.Cut(path, "/")
+	window, view, isPlaylist := hls.ParseFileName(name)
+	switch {
+	case path == mp4FileName && item.HasMP4:
+		return s.openStoredFile(ctx, item.GetDirectory()+"/"+mp4FileName, "video/mp4")
+	case directory == hls.SegmentDirectory:
+		return s.openSegment(ctx, item, name)
+	case path != hls.MultivariantFileName && (!isPlaylist || window != 0 || view > timeline.ViewFilled):
+		return file, fmt.Errorf("%w: %s has no file %.80q", ErrNotFound, id, path)
+	}
+	playlist, err := s.waitForPlaylist(ctx, item)
+	switch {
+	case err != nil:
+		return file, err
+	case path == hls.MultivariantFileName:
+		return origin.ArchivedFile{Playlist: playlist.RenderMultivariant("")}, nil
+	case !playlist.HasTrack(directory):
+		return file, fmt.Errorf("%w: %s has no rendition %.40q", ErrNotFound, id, directory)
+	}
+	return origin.ArchivedFile{Playlist: playlist.RenderMedia(directory, view)}, nil
+}
+
+// waitForPlaylist waits for a new recording's first entry, because players give up on an empty playlist.
+func (s *Service) waitForPlaylist(ctx context.Context, item *catalog.Item) (*recording.Playlist, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timeline.MaxResultTimeout)
+	defer cancel()
+	for {
+		x, err := s.readIndex(ctx, item)
+		if err != nil {
+			return nil, err
+		} else if x.GetNextSequence() > x.FirstSequence {
+			return s.readPlaylist(ctx, x)
+		} else if !monotonic.Sleep(ctx, pollInterval) {
+			return nil, fmt.Errorf("recording %s has no complete segment yet", item.ID)
+		}
+	}
+}
+
+func (s *Service) openRewindPlaylist(ctx context.Context, target *channel.Channel) (file origin.ArchivedFile, err error) {
+	errNotRecorded := fmt.Errorf("no recording is in progress: the channel is not recorded, or the %w", shard.ErrOffline)
+	if !target.Record {
+		return file, errNotRecorded
+	}
+	reply, err := s.options.Owners.ReadRecordings(ctx, recording.Query{Channel: target.ID})
+	if err == nil {
+		err = s.catalog.Confirm(ctx)
+	}
+	if err != nil {
+		return file, err
+	}
+	state := &reply.Recording
+	if item := s.catalog.FindItem(state.ID); item == nil || !isVisible(item, target) {
+		return file, errNotRecorded
+	}
+	playlist := recording.Playlist{Date: state.Date, Variants: state.Variants}
+	return origin.ArchivedFile{Playlist: playlist.RenderMultivariant(hls.RecordingPrefix + state.ID.String() + "/")}, nil
+}
+
+func (s *Service) openSegment(ctx context.Context, item *catalog.Item, name string) (file origin.ArchivedFile, err error) {
+	x, err := s.readIndex(ctx, item)
+	if err != nil {
+		return file, err
+	}
+	sequence, trackName, isValid := recording.ParseFileName(name)
+	entry, err := s.findEntry(ctx, x, sequence)
+	if err != nil {
+		return file, err
+	}
+	if !isValid || entry == nil || entry.FindTrack(trackName) < 0 || !entry.Tracks[entry.FindTrack(trackName)].HasFile() {
+		return file, fmt.Errorf("%w: %s has no segment %.80q", ErrNotFound, item.ID, name)
+	}
+	key := formatFileKey(item, sequence, trackName)
+	if liveName := x.findLiveName(sequence, trackName); liveName != "" {
+		return origin.ArchivedFile{LiveName: liveName, Tag: formatTag(key), OpenExpired: func() (origin.ArchivedFile, error) {
+			return s.openStoredFile(ctx, key, "video/mp2t")
+		}}, nil
+	}
+	return s.openStoredFile(ctx, key, "video/mp2t")
+}
+
+func formatTag(key string) string { return strings.ReplaceAll(key, "/", "-") }
+
+func (s *Service) openStoredFile(ctx context.Context, key, contentType string) (origin.ArchivedFile, error) {
+	body, size, err := s.storage.openFile(ctx, key, 0)
+	if err != nil {
+		return origin.ArchivedFile{}, err
+	}
+	open := func(offset int64) (io.ReadCloser, error) {
+		body, _, err := s.storage.openFile(ctx, key, offset)
+		return body, err
+	}
+	return origin.ArchivedFile{Content: &seekableFile{open: open, body: body, size: size}, Size: size, ContentType: contentType, Tag: formatTag(key)}, nil
+}
+
+// seekableFile sends another request only for a read that does not continue the previous one.
+type seekableFile struct {
+	open                     func(offset int64) (io.ReadCloser, error)
+	body                     io.ReadCloser
+	size, offset, bodyOffset int64
+}
+
+func (f *seekableFile) Seek(offset int64, whence int) (int64, error) {
+	f.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: f.offset, io.SeekEnd: f.size}[whence]
+	return f.offset, nil
+}
+
+func (f *seekableFile) Read(buffer []byte) (int, error) {
+	if f.offset != f.bodyOffset {
+		body, err := f.open(f.offset)
+		if err != nil {
+			return 0, err
+		}
+		_ = f.body.Close() // Its rest is of no use.
+		f.body, f.bodyOffset = body, f.offset
+	}
+	count, err := f.body.Read(buffer)
+	f.offset, f.bodyOffset = f.offset+int64(count), f.offset+int64(count)
+	return count, err
+}
+
+func (f *seekableFile) Close() error { return f.body.Close() }

@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	// PurgeDelay is how long the files of a deleted item stay.
+	PurgeDelay = 24 * time.Hour
+	// purgeTimeout bounds one attempt at one item. The next continues with the remaining files.
+	purgeTimeout         = 10 * timing.Housekeeping
+	parallelPurges       = 8
+	maxRecordingDuration = recording.MaxLength * media.MaxSegmentDuration
+)
+
+var getWallClock = peer.Method[struct{}, int64]("/peer/v1/archive/clock")
+
+// clockReading brackets the time, in Unix nanoseconds, even if one server's wall clock is wrong. An item is
+// stamped with latest and expires by earliest, so a wrong clock deletes nothing early.
+type clockReading struct {
+	earliest, latest int64
+	isConfirmed      bool // Another server has answered.
+}
+
+// readClock returns the lower and the upper median of this server's and its neighbors' clocks.
+func (s *Service) readClock(ctx context.Context) clockReading {
+	ctx, cancel := context.WithTimeout(ctx, timing.Report)
+	defer cancel()
+	view, _ := s.options.Membership.GetView()
+	neighbors := view.ListNeighbors()
+	times := make([]int64, len(neighbors))
+	var group sync.WaitGroup
+	for index, neighbor := range neighbors {
+		if neighbor.IsLive() {
+			group.Go(func() { times[index], _ = getWallClock.Call(ctx, s.options.PeerClient, neighbor.PeerURL, struct{}{}) })
+		}
+	}
+	group.Wait()
+	times = append(slices.DeleteFunc(times, func(t int64) bool { return t == 0 }), time.Now().UnixNano())
+	slices.Sort(times)
+	return clockReading{earliest: times[(len(times)-1)/2], latest: times[len(times)/2], isConfirmed: len(times) > 1}
+}
+
+func (s *Service) markDeleted(ctx context.Context, ids ...recording.ID) error {
+	now := s.readClock(ctx).latest
+	return s.catalog.EditItems(ctx, catalog.Modify(func(item *catalog.Item) bool {
+		isChanged := item.DeletedAt == 0
+		item.DeletedAt = now
+		return isChanged
+	}), ids...)
+}
+
+// runPurges deletes what has expired, on the controller. Two controllers would only repeat each other.
+func (s *Service) runPurges(ctx context.Context) {
+	monotonic.Repeat(ctx, timing.Housekeeping, func() {
+		view, _ := s.options.Membership.GetView()
+		if controller, _ := view.FindController(); controller.ID == view.Self {
+			if err := s.purgeItems(ctx); err != nil && ctx.Err() == nil {
+				s.options.Logger.Warn("purging the archive failed; retrying later", "error", err)
+			}
+		}
+	})
+}
+
+func (s *Service) purgeItems(ctx context.Context) error {
+	items := s.catalog.ListAll()
+	if len(items) == 0 {
+		return nil
+	}
+	now := s.readClock(ctx)
+	isDeleted := map[channel.ID]bool{}
+	var orphans, due []recording.ID
+	for _, item := range items {
+		if _, isChecked := isDeleted[item.Channel]; !isChecked {
+			// The mirror also lacks a channel that was created a moment ago.
+			if _, exists := s.options.Registry.GetChannel(item.Channel); !exists {
+				isDeleted[item.Channel], _ = s.options.Registry.IsDeleted(ctx, item.Channel) // An error leaves it for the next pass.
+			}
+		}
+		if item.DeletedAt == 0 && isDeleted[item.Channel] {
+			orphans = append(orphans, item.ID)
+		} else if now.isConfirmed && s.isDue(item, now.earliest) {
+			due = append(due, item.ID)
+		}
+	}
+	if len(orphans)+len(due) == 0 {
+		return nil
+	}
+	err := errors.Join(s.markDeleted(ctx, orphans...), s.catalog.EditItems(ctx, catalog.Modify(func(item *catalog.Item) bool {
+		isChanged := item.State != catalog.StatePurging && s.isDue(item, now.earliest)
+		item.State = catalog.StatePurging
+		return isChanged
+	}), due...), s.catalog.Confirm(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelPurges)
+	for _, id := range due {
+		if item := s.catalog.FindItem(id); item != nil && item.State == catalog.StatePurging && ctx.Err() == nil {
+			group.Go(func() error { return s.purgeItem(ctx, item) })
+		}
+	}
+	return errors.Join(err, group.Wait())
+}
+
+// isDue reports whether an item's files are to be deleted at now.
+func (s *Service) isDue(item *catalog.Item, now int64) bool {
+	age := time.Duration(now - item.WrittenAt)
+	switch {
+	case item.State == catalog.StatePurging:
+		return true
+	case item.State == catalog.StateWriting && item.Kind == catalog.KindRecording && s.options.Registry.IsLive(item.Channel):
+		return false // It would get further files.
+	case item.DeletedAt != 0:
+		return time.Duration(now-item.DeletedAt) >= PurgeDelay
+	case !item.IsListed(): // Its writer has failed.
+		return age >= PurgeDelay
+	case item.State == catalog.StateWriting: // It is about to be ready, unless a recovery of the metadata has dropped its log.
+		age -= maxRecordingDuration
+	}
+	retention := s.options.GetRetention()
+	return retention > 0 && age >= retention
+}
+
+func (s *Service) purgeItem(ctx context.Context, item *catalog.Item) error {
+	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
+	defer cancel()
+	if s.options.Bucket != nil {
+		if err := s.options.Bucket.DeleteDirectory(ctx, item.GetDirectory()); err != nil {
+			return err
+		}
+	}
+	s.metrics.purged.Inc()
+	return s.catalog.EditItems(ctx, func(recording.ID, *catalog.Item) *catalog.Item { return nil }, item.ID)
+}

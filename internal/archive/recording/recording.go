@@ -1,0 +1,117 @@
+package recording
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+// MaxPendingSize bounds a recording's part of a snapshot, in bytes. It is about ten minutes of segments, which have
+// expired by then. Only a recording that can store no page at all reaches it.
+const MaxPendingSize = 64 << 10
+
+// Recording is a run of consecutive segments of one window: first those of Pages, then Pending.
+// Its slices are never modified in place, so a copy is a snapshot.
+type Recording struct {
+	ID            ID
+	Window        timeline.WindowID
+	Broadcast     string // The first one.
+	Date          int64  // Of the first segment, in Unix nanoseconds.
+	FirstSequence int64
+	EndSequence   int64 // Follows the last segment. It is 0 until that is known.
+	Variants      []timeline.Variant
+	Pages         []PageRef
+	// Pending has the complete segments that no page has yet. They do not hold the shard's floor.
+	Pending []Segment
+}
+
+// CodeFields implements wire.Message.
+func (r *Recording) CodeFields(c *wire.Codec) {
+	wire.Fixed(c, &r.ID)
+	wire.Int(c, &r.Window)
+	wire.Bytes(c, &r.Broadcast)
+	wire.Int(c, &r.Date)
+	wire.Int(c, &r.FirstSequence)
+	wire.Int(c, &r.EndSequence)
+	codeVariants(c, &r.Variants)
+	wire.Slice(c, &r.Pages, (*PageRef).CodeFields)
+	wire.Slice(c, &r.Pending, (*Segment).CodeFields)
+}
+
+// GetPendingSequence returns the sequence number that follows the pages.
+func (r *Recording) GetPendingSequence() int64 {
+	return r.FirstSequence + int64(SumPages(r.Pages).Count)
+}
+
+// GetNextSequence returns the sequence number that follows Pending.
+func (r *Recording) GetNextSequence() int64 { return r.GetPendingSequence() + int64(len(r.Pending)) }
+
+// IsComplete reports whether the recording gets no further segment.
+func (r *Recording) IsComplete() bool {
+	return r.EndSequence != 0 && r.GetNextSequence() == r.EndSequence
+}
+
+// IsIndexed reports whether the pages are final.
+func (r *Recording) IsIndexed() bool { return r.IsComplete() && len(r.Pending) == 0 }
+
+// GetDuration returns that of all segments so far.
+func (r *Recording) GetDuration() time.Duration {
+	duration := SumPages(r.Pages).Duration
+	for _, segment := range r.Pending {
+		duration += segment.Duration
+	}
+	return duration
+}
+
+// EstimatePendingSize returns what MaxPendingSize bounds.
+func (r *Recording) EstimatePendingSize() (size int) {
+	for index := range r.Pending {
+		size += r.Pending[index].estimateSize()
+	}
+	return size
+}
+
+// collectSegments appends the segments of the window that precede nextSequence.
+func (r *Recording) collectSegments(c *timeline.Channel, nextSequence int64) {
+	if r.EndSequence != 0 {
+		nextSequence = min(nextSequence, r.EndSequence)
+	}
+	for sequence := r.GetNextSequence(); sequence < nextSequence; sequence++ {
+		r.Pending = append(r.Pending, describeSegment(c, sequence))
+		r.addVariants(c)
+		for r.EstimatePendingSize() > MaxPendingSize {
+			r.dropOldestPending()
+		}
+	}
+}
+
+func (r *Recording) addVariants(c *timeline.Channel) {
+	variants, _ := c.ListVariants(timeline.ViewFilled)
+	r.Variants = mergeVariants(r.Variants, variants)
+}
+
+func (r *Recording) dropOldestPending() {
+	duration := r.Pending[0].Duration
+	lost := PageRef{Count: 1, Duration: duration, LostDuration: duration}
+	if last := len(r.Pages) - 1; last >= 0 && r.Pages[last].Checksum == 0 {
+		lost, r.Pages = SumPages([]PageRef{r.Pages[last], lost}), r.Pages[:last]
+	}
+	r.Pages, r.Pending = append(slices.Clip(r.Pages), lost), r.Pending[1:]
+}
+
+// applyPage adds a page that starts at firstSequence, or replaces the last page with a longer one.
+// Any other page was prepared before segments were dropped, and is ignored.
+func (r *Recording) applyPage(firstSequence int64, page PageRef) {
+	pages, pendingSequence := r.Pages, r.GetPendingSequence()
+	addedCount := firstSequence + int64(page.Count) - pendingSequence
+	if last := len(pages) - 1; last >= 0 && firstSequence == pendingSequence-int64(pages[last].Count) {
+		pages = pages[:last]
+	} else if firstSequence != pendingSequence {
+		return
+	}
+	if addedCount > 0 && addedCount <= int64(len(r.Pending)) {
+		r.Pages, r.Pending = append(slices.Clip(pages), page), r.Pending[addedCount:]
+	}
+}

@@ -1,0 +1,135 @@
+// Package archive records broadcasts, cuts clips, keeps the evidence of bans, and serves all three.
+//
+// It only follows what shards have committed, and the live path never waits for it. Every file is immutable and is
+// named by a sequence number or by its content, so an upload may be repeated by any server at any time.
+// What a recording consists of is decided in the shard's log (package recording), and then in the catalog.
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pocket-arena/sparecast/internal/archive/bucket"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// cachedPageCount pages take about 50 MB if all are full.
+const cachedPageCount = 1024
+
+// Errors that the APIs report with a status of their own.
+var (
+	ErrNotFound        = errors.New("not found")
+	ErrInvalidArgument = errors.New("invalid argument")
+	ErrConflict        = errors.New("conflict")
+)
+
+// Shards gives access to the recordings of the owned shards.
+type Shards interface {
+	ListArchiveWork(isExpired func(object.Key) bool) []shard.ArchiveWork
+	SubmitRecordingChange(id channel.ID, epoch int64, change recording.Change)
+}
+
+// Owners asks the owner of any channel.
+type Owners interface {
+	ReadRecordings(ctx context.Context, query recording.Query) (recording.Reply, error)
+}
+
+// LiveStore reads the segments of live playlists.
+type LiveStore interface {
+	// ReadSegment takes the last path element of a URI. isFound is false if the segment has expired or is lost.
+	ReadSegment(ctx context.Context, id channel.ID, name string) (content *buffer.Buffer, isFound bool, err error)
+}
+
+// Registry tells which channels exist.
+type Registry interface {
+	GetChannel(id channel.ID) (channel.Channel, bool)
+	IsDeleted(ctx context.Context, id channel.ID) (bool, error)
+	IsLive(id channel.ID) bool
+}
+
+// Options configure a Service.
+type Options struct {
+	// Bucket is nil without an archive. Only evidence is kept then, in the spool.
+	Bucket bucket.Bucket
+	Spool  *spool.Spool
+	// GetRetention returns how long an item is kept after it became ready, or 0 for ever.
+	GetRetention func() time.Duration
+	// MaxUploadBytes bounds the sources of the segments that are being uploaded. MaxClipBytes bounds
+	// those of the clips that are being cut, and so of one clip.
+	MaxUploadBytes, MaxClipBytes int64
+
+	Store       kv.Store
+	Membership  cluster.Membership
+	Shards      Shards
+	Owners      Owners
+	Live        LiveStore
+	Registry    Registry
+	IsExpired   func(object.Key) bool // In the live store.
+	GetRevision func() int64
+	PeerClient  *http.Client
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Service is one server's part of the archive.
+type Service struct {
+	options     Options
+	catalog     *catalog.Catalog
+	storage     *storage
+	metrics     *metrics
+	pages       *lru.Cache[uint64, *recording.Page] // By checksum.
+	uploadBytes *semaphore.Weighted
+	clipBytes   *semaphore.Weighted
+
+	recordingCount atomic.Int64
+}
+
+// New returns a service that does nothing until Run.
+func New(options Options) (*Service, error) {
+	if options.MaxUploadBytes <= 0 || options.MaxClipBytes <= 0 {
+		return nil, errors.New("archive options MaxUploadBytes and MaxClipBytes must be positive")
+	}
+	s := &Service{
+		options: options, catalog: catalog.New(options.Store, options.Logger),
+		uploadBytes: semaphore.NewWeighted(options.MaxUploadBytes), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
+	}
+	s.pages, _ = lru.New[uint64, *recording.Page](cachedPageCount) // It fails only for a size below 1.
+	s.metrics = newMetrics(s)
+	s.storage = &storage{bucket: options.Bucket, spool: options.Spool, metrics: s.metrics, logger: options.Logger}
+	return s, nil
+}
+
+// RegisterPeerRoutes registers the routes that other servers call.
+func (s *Service) RegisterPeerRoutes(router httpapi.Router) {
+	s.options.Spool.RegisterPeerRoutes(router)
+	getWallClock.Handle(router, func(context.Context, struct{}) (int64, error) { return time.Now().UnixNano(), nil })
+}
+
+// Run does the background work until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { s.catalog.Run(ctx) })
+	group.Go(func() { s.followShards(ctx) })
+	group.Go(func() { s.runSpoolUploads(ctx) })
+	group.Go(func() { s.options.Spool.RunRepair(ctx, s.storage.mayLack) })
+	group.Go(func() { s.runPurges(ctx) })
+	group.Wait()
+}

@@ -1,0 +1,208 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pocket-arena/sparecast/internal/archive/bucket"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	// requestTimeout is how long the bucket may take to answer, besides the transfer at minTransferRate bytes per second.
+	requestTimeout  = timing.Failover
+	minTransferRate = 4 << 20
+	// fullSpoolDelay is how long uploads wait after the spool has refused one. Each attempt reads a segment from a disk.
+	fullSpoolDelay = timing.Failover
+	// spoolUploadCount files at a time leave the spool. With 100 ms each, that is ten times what one server records.
+	spoolUploadCount = 16
+	// probeKey is no key of an item, because no channel's name starts with a dot.
+	probeKey = ".probe/probe"
+)
+
+// errUnavailable is all that a viewer learns about a failure of the storage.
+var errUnavailable = errors.New("the archive is unavailable; retry later")
+
+// storage is the bucket, with the spool behind it. A file moves only from the spool to the bucket.
+type storage struct {
+	bucket  bucket.Bucket // May be nil.
+	spool   *spool.Spool
+	metrics *metrics
+	logger  *slog.Logger
+
+	// failure is the error of the latest upload, or nil. While it is set, new files go to the spool at once.
+	failure atomic.Pointer[string]
+	// spoolRetryAt is a value of monotonic.Now, or nil.
+	spoolRetryAt atomic.Pointer[time.Duration]
+}
+
+func (s *storage) getFailure() string { return *cmp.Or(s.failure.Load(), new("")) }
+
+func (s *storage) isBucketHealthy() bool { return s.bucket != nil && s.failure.Load() == nil }
+
+// isFull reports whether a segment would now be refused.
+func (s *storage) isFull() bool {
+	retryAt := s.spoolRetryAt.Load()
+	return !s.isBucketHealthy() && retryAt != nil && monotonic.Now() < *retryAt
+}
+
+func (s *storage) putInBucket(ctx context.Context, key string, data []byte) error {
+	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data))*time.Second/minTransferRate)
+	defer cancel()
+	err := s.bucket.Put(putCtx, key, data)
+	switch {
+	case err == nil:
+		if s.metrics.archivedBytes.Add(float64(len(data))); s.failure.Swap(nil) != nil {
+			s.logger.Info("uploads to the archive succeed again")
+		}
+	case ctx.Err() == nil && s.failure.Swap(new(err.Error())) == nil:
+		s.logger.Warn("an upload to the archive failed; using the spool", "error", err)
+	}
+	return err
+}
+
+// putMode says how a file is stored.
+type putMode uint8
+
+const (
+	putMedia putMode = iota
+	// putLate media has waited for other uploads, so the bucket is too slow. It goes there only if the spool refuses it.
+	putLate
+	putIndex
+)
+
+// putFile returns once the bucket or the spool has the file.
+func (s *storage) putFile(ctx context.Context, key string, data []byte, mode putMode) error {
+	if mode != putLate && s.isBucketHealthy() && s.putInBucket(ctx, key, data) == nil {
+		return nil
+	}
+	err := s.spool.Put(ctx, key, data, mode == putIndex)
+	switch {
+	case err == nil:
+		s.metrics.spooledBytes.Add(float64(len(data)))
+	case mode == putLate && s.isBucketHealthy():
+		return s.putInBucket(ctx, key, data)
+	case errors.Is(err, spool.ErrFull):
+		s.spoolRetryAt.Store(new(monotonic.Now() + fullSpoolDelay))
+	}
+	return err
+}
+
+func (s *storage) checkBucket(ctx context.Context, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.bucket.Check(ctx, key)
+}
+
+// mayLack reports whether the bucket is not known to have a file.
+func (s *storage) mayLack(ctx context.Context, key string) bool {
+	return !s.isBucketHealthy() || s.checkBucket(ctx, key) != nil
+}
+
+// openedFile ends its request when it is closed.
+type openedFile struct {
+	io.ReadCloser
+	cancel func()
+}
+
+func (f openedFile) Close() error {
+	defer f.cancel()
+	return f.ReadCloser.Close()
+}
+
+// openFile returns the bytes of a file from offset on, and their number. It asks the bucket last,
+// where a file may have moved meanwhile. The error wraps ErrNotFound or errUnavailable.
+func (s *storage) openFile(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
+	sources := []func(context.Context, string, int64) (io.ReadCloser, int64, error){s.spool.Open}
+	if s.bucket != nil {
+		sources = append(sources, s.bucket.Open)
+	}
+	if s.isBucketHealthy() {
+		sources = append(sources[1:], sources...)
+	}
+	var failure error
+	for index, open := range sources {
+		if index == 2 && failure != nil {
+			break
+		}
+		openCtx, cancel := context.WithCancel(ctx)
+		timer := time.AfterFunc(requestTimeout, cancel)
+		body, size, err := open(openCtx, key, offset)
+		if timer.Stop(); err == nil {
+			return openedFile{body, cancel}, size, nil
+		}
+		if cancel(); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, spool.ErrNotFound) {
+			failure = err
+		}
+	}
+	if failure == nil {
+		return nil, 0, fmt.Errorf("%w: the archive has no file %s", ErrNotFound, key)
+	}
+	s.logger.Debug("reading from the archive failed", "key", key, "error", failure)
+	return nil, 0, errUnavailable
+}
+
+func (s *storage) readFile(ctx context.Context, key string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.Session)
+	defer cancel()
+	body, size, err := s.openFile(ctx, key, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data := make([]byte, min(max(size, 0), spool.MaxFileSize))
+	if _, err := io.ReadFull(body, data); err != nil || int64(len(data)) != size {
+		return nil, errUnavailable
+	}
+	return data, nil
+}
+
+// runSpoolUploads moves this server's copies to the bucket, and finds out when that works again.
+func (s *Service) runSpoolUploads(ctx context.Context) {
+	monotonic.Repeat(ctx, timing.Failure, func() {
+		if s.storage.failure.Load() != nil {
+			_ = s.storage.putInBucket(ctx, probeKey, []byte("probe")) // It records the outcome.
+		}
+		// An item precedes its files, so one that the catalog lacks after this list was purged.
+		keys := s.options.Spool.ListLocalKeys()
+		if len(keys) == 0 || s.catalog.Confirm(ctx) != nil {
+			return
+		}
+		var group errgroup.Group
+		group.SetLimit(spoolUploadCount)
+		for _, key := range keys {
+			var id recording.ID
+			_ = id.UnmarshalText([]byte(path.Base(path.Dir(key)))) // No item has ID 0.
+			if item := s.catalog.FindItem(id); item == nil || item.State == catalog.StatePurging {
+				_ = s.options.Spool.RemoveLocal(key) // The next start finds a file that remains.
+			} else if s.storage.isBucketHealthy() && ctx.Err() == nil {
+				group.Go(func() error { return s.storage.uploadSpooledFile(ctx, key) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			s.options.Logger.Debug("uploading a spooled file failed", "error", err)
+		}
+	})
+}
+
+func (s *storage) uploadSpooledFile(ctx context.Context, key string) error {
+	if s.mayLack(ctx, key) { // The other holder may have been first.
+		if err := s.spool.ReadLocal(ctx, key, func(content []byte) error { return s.putInBucket(ctx, key, content) }); err != nil {
+			return err
+		}
+	}
+	return s.spool.RemoveLocal(key)
+}

@@ -1,0 +1,202 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+// RecordingPage is a page of one of a channel's lists. Only that list's field is present.
+type RecordingPage struct {
+	Recordings []archive.Summary `json:"recordings,omitzero"`
+	Clips      []archive.Summary `json:"clips,omitzero"`
+	Evidence   []archive.Summary `json:"evidence,omitzero"`
+	Next       string            `json:"next,omitempty"` // Empty on the last page.
+}
+
+// GetList returns the field for a kind.
+func (p *RecordingPage) GetList(kind catalog.Kind) *[]archive.Summary {
+	return map[catalog.Kind]*[]archive.Summary{catalog.KindRecording: &p.Recordings, catalog.KindClip: &p.Clips, catalog.KindEvidence: &p.Evidence}[kind]
+}
+
+var listNames = map[catalog.Kind]string{catalog.KindRecording: "recordings", catalog.KindClip: "clips", catalog.KindEvidence: "evidence"}
+
+// SetArchive must precede the first request.
+func (h *Handler) SetArchive(service *archive.Service) { h.archive = service }
+
+func (h *Handler) listArchive(kind catalog.Kind) route {
+	return func(r *http.Request) (int, any, error) {
+		query := r.URL.Query()
+		limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(archive.DefaultListSize)))
+		if err != nil || limit < 1 || limit > archive.MaxListSize {
+			return 0, nil, fmt.Errorf("%w: limit is %.40q, expected 1 to %d", registry.ErrInvalidArgument, query.Get("limit"), archive.MaxListSize)
+		}
+		found, err := h.registry.ReadChannel(r.Context(), r.PathValue("channel"))
+		var page RecordingPage
+		if err == nil {
+			*page.GetList(kind), page.Next, err = h.archive.ListItems(r.Context(), found.ID, kind, query.Get("after"), limit)
+		}
+		return http.StatusOK, page, err
+	}
+}
+
+func (h *Handler) createClip(r *http.Request) (int, any, error) {
+	request, err := decodeBody[archive.ClipRequest](r, maxBodySize)
+	if err == nil {
+		err = h.registry.ConfirmCaller(r.Context())
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	found, err := h.registry.ReadChannel(r.Context(), r.PathValue("channel"))
+	if err != nil {
+		return 0, nil, err
+	}
+	clip, err := h.archive.CreateClip(r.Context(), found.Channel, request)
+	return http.StatusCreated, clip, err
+}
+
+func (h *Handler) getRecording(r *http.Request) (int, any, error) {
+	summary, err := h.archive.GetItem(r.Context(), r.PathValue("id"))
+	return http.StatusOK, summary, err
+}
+
+func (h *Handler) deleteRecording(r *http.Request) (int, any, error) {
+	err := cmp.Or(DiscardBody(r), h.registry.ConfirmCaller(r.Context()))
+	if err == nil {
+		err = h.archive.DeleteItem(r.Context(), r.PathValue("id"))
+	}
+	if err == nil {
+		h.logChange(r, "recording deleted", "id", r.PathValue("id"))
+	}
+	return http.StatusNoContent, nil, err
+}
+
+func (h *Handler) registerExports(router httpapi.Router) {
+	router.HandleFunc("GET /v1/recordings/{id}/source.ts", h.RequireCurrentAdmin(h.exportSource))
+	router.HandleFunc("GET /v1/recordings/{id}/clip.mp4", h.RequireCurrentAdmin(h.exportMP4))
+}
+
+func (h *Handler) exportMP4(w http.ResponseWriter, r *http.Request) {
+	file, err := h.archive.OpenMP4(r.Context(), r.PathValue("id"))
+	if err != nil {
+		WriteError(w, err)
+		return
+	}
+	defer file.Content.Close()
+	h.logChange(r, "recording exported", "id", r.PathValue("id"))
+	w.Header().Set("Cache-Control", "no-store")
+	file.Send(w, r)
+}
+
+func (h *Handler) exportSource(w http.ResponseWriter, r *http.Request) {
+	size, writeTo, err := h.archive.OpenSource(r.Context(), r.PathValue("id"))
+	if err != nil {
+		WriteError(w, err)
+		return
+	}
+	output := &exportWriter{response: w, size: size}
+	if r.Method == http.MethodHead {
+		_, _ = output.Write(nil)
+		return
+	}
+	h.logChange(r, "recording exported", "id", r.PathValue("id"))
+	// Once the response has begun, its Content-Length shows the client that it is incomplete.
+	if err := writeTo(output); err != nil && !output.hasBegun {
+		WriteError(w, err)
+	}
+}
+
+// exportWriter gives each segment its own timeout.
+type exportWriter struct {
+	response http.ResponseWriter
+	size     int64
+	hasBegun bool
+}
+
+func (e *exportWriter) Write(data []byte) (int, error) {
+	if header := e.response.Header(); !e.hasBegun {
+		header.Set("Content-Type", "video/mp2t")
+		header.Set("Content-Length", strconv.FormatInt(e.size, 10))
+		header.Set("Cache-Control", "no-store")
+		e.hasBegun = true
+	}
+	_ = http.NewResponseController(e.response).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
+	return e.response.Write(data)
+}
+
+// backupFile is the body of GET /v1/backup and POST /v1/restore.
+type backupFile struct {
+	registry.Backup
+	Recordings []*catalog.Item `json:"recordings,omitempty"`
+}
+
+func (h *Handler) restoreRecordings(ctx context.Context, items []*catalog.Item, result *registry.RestoreResult) error {
+	channelIDs := map[string]channel.ID{}
+	if err := h.registry.VisitChannels(ctx, func(c channel.Channel) { channelIDs[c.Name] = c.ID }); err != nil {
+		return err
+	}
+	createdCount, unchangedCount, err := h.archive.RestoreBackup(ctx, items, channelIDs)
+	result.Created, result.Unchanged, result.Skipped = result.Created+createdCount, result.Unchanged+unchangedCount, result.Skipped+len(items)-createdCount-unchangedCount
+	return err
+}
+
+// ListRecordings returns a page of a channel's recordings, clips or evidence, newest first. limit may be 0.
+func (c *Client) ListRecordings(ctx context.Context, name string, kind catalog.Kind, after string, limit int) (RecordingPage, error) {
+	query := url.Values{"after": {after}, "limit": {strconv.Itoa(cmp.Or(limit, archive.DefaultListSize))}}
+	return callAPI[RecordingPage](ctx, c, request{method: http.MethodGet, path: "/v1/channels/" + url.PathEscape(name) + "/" + listNames[kind] + "?" + query.Encode()})
+}
+
+// CreateClip may create a further clip if a server fails before it answers.
+func (c *Client) CreateClip(ctx context.Context, name string, clip archive.ClipRequest) (archive.Summary, error) {
+	return callAPI[archive.Summary](ctx, c, request{method: http.MethodPost, path: "/v1/channels/" + url.PathEscape(name) + "/clips", body: clip, timeout: bulkTimeout})
+}
+
+// GetRecording describes a recording, a clip or evidence.
+func (c *Client) GetRecording(ctx context.Context, id string) (archive.Summary, error) {
+	return callAPI[archive.Summary](ctx, c, request{method: http.MethodGet, path: "/v1/recordings/" + url.PathEscape(id)})
+}
+
+// DeleteRecording deletes a recording with its clips, a clip or evidence.
+func (c *Client) DeleteRecording(ctx context.Context, id string) error {
+	_, err := callAPI[struct{}](ctx, c, request{method: http.MethodDelete, path: "/v1/recordings/" + url.PathEscape(id)})
+	return err
+}
+
+// ExportRecording writes source.ts or clip.mp4 of a recording, a clip or evidence, from the server that last answered.
+func (c *Client) ExportRecording(ctx context.Context, id, fileName string, output io.Writer) error {
+	if _, err := c.GetRecording(ctx, id); err != nil {
+		return err
+	}
+	exportURL, err := url.JoinPath(c.options.Servers[c.preferredIndex.Load()], "v1/recordings", id, fileName)
+	if err != nil {
+		return err
+	}
+	export, err := http.NewRequestWithContext(ctx, http.MethodGet, exportURL, nil)
+	if err != nil {
+		return err
+	}
+	export.Header.Set("Authorization", "Bearer "+c.options.Token)
+	response, err := c.options.HTTPClient.Do(export)
+	if err != nil {
+		return errors.Unwrap(err) // The *url.Error only repeats the URL.
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return httpapi.ReadError(response)
+	}
+	_, err = io.Copy(output, response.Body)
+	return err
+}
