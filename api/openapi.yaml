@@ -15,6 +15,7 @@ security:
   - adminToken: []
 tags:
   - {name: channels, description: The channels and their stream keys.}
+  - {name: recordings, description: "Recordings, clips, and the evidence of bans."}
   - {name: ingest, description: Publishing over HTTP. RTMP and SRT have their own listeners.}
   - {name: playback, description: "HLS and a player. The routes under /hls/ are also on the viewer listener, and allow any origin. If the cluster has an origin secret, they need it in `Sparecast-Origin-Secret`, or on the main listener an admin token. Each route of a channel also takes the element `t~TOKEN/` after its name, without which a signed channel answers 403."}
   - {name: access, description: Tokens and worker pools.}
@@ -191,6 +192,120 @@ paths:
                   expires_at: {type: string, format: date-time}
                   playlist_url: {type: string}
                   watch_url: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/recordings:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: listRecordings
+      tags: [recordings]
+      summary: List a channel's recordings
+      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/recordingLimit"}]
+      responses:
+        "200":
+          description: The page, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [recordings]
+                properties:
+                  recordings: {type: array, items: {$ref: "#/components/schemas/Recording"}}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/evidence:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: listEvidence
+      tags: [recordings]
+      summary: List the last minutes of the source before each of a channel's bans
+      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/recordingLimit"}]
+      responses:
+        "200":
+          description: The page, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [evidence]
+                properties:
+                  evidence: {type: array, items: {$ref: "#/components/schemas/Recording"}}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/clips:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: listClips
+      tags: [recordings]
+      summary: List a channel's clips
+      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/recordingLimit"}]
+      responses:
+        "200":
+          description: The page, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [clips]
+                properties:
+                  clips: {type: array, items: {$ref: "#/components/schemas/Recording"}}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createClip
+      tags: [recordings]
+      summary: Cut a clip
+      description: >-
+        Copies the whole segments that overlap the range, from the keyframe before it, so the clip may be a little longer. It is shorter if the media is.
+        Its source may have 256 MiB, or a quarter of the server's heap. 409 without `archive.url`, for a banned channel, and without `recording` for an offline one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration_seconds]
+              properties:
+                duration_seconds: {type: number, minimum: 1, maximum: 120}
+                recording: {type: string, description: "A recording's ID. Without it, the clip comes from the live broadcast, which need not be recorded."}
+                start_seconds: {type: number, minimum: 0, description: "The position in `recording`. Without it, the clip ends with the newest saved segment."}
+      responses:
+        "201": {$ref: "#/components/responses/Recording"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recordings/{id}:
+    parameters: [{$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: getRecording
+      tags: [recordings]
+      summary: Get a recording, a clip or evidence
+      responses:
+        "200": {$ref: "#/components/responses/Recording"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRecording
+      tags: [recordings]
+      summary: Delete a recording with the clips that were cut from it, a clip, or evidence
+      description: Every server hides it at once. Its files are purged after 24 hours, and until then the request can be repeated.
+      responses:
+        "204": {description: It is deleted.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recordings/{id}/source.ts:
+    parameters: [{$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: exportSource
+      tags: [recordings]
+      summary: Export the source segments of a recording, a clip or evidence, also of a banned channel
+      responses:
+        "200": {description: "The segments as they were saved, in order.", content: {video/mp2t: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recordings/{id}/clip.mp4:
+    parameters: [{$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: exportMP4
+      tags: [recordings]
+      summary: Export a clip or evidence as MP4, also of a banned channel
+      responses:
+        "200": {description: The source., content: {video/mp4: {}}}
+        "206": {description: The requested range., content: {video/mp4: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/viewers:
     put:
@@ -412,6 +527,36 @@ paths:
         "200": {description: The immutable bytes., content: {video/mp2t: {}}}
         "206": {description: The requested range., content: {video/mp2t: {}}}
         "304": {description: The `ETag` matches.}
+        default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/rewind.m3u8:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getRewindPlaylist
+      tags: [playback]
+      summary: Get the multivariant playlist of the recording that is in progress
+      description: "Its `EXT-X-SESSION-DATA` `sparecast.start` is the date of the first segment."
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        "404": {$ref: "#/components/responses/Error", description: The channel is offline or not recorded. Cacheable for 1 s.}
+        default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/{recording}/{directory}/{file}:
+    parameters:
+      - {$ref: "#/components/parameters/channel"}
+      - {name: recording, in: path, required: true, description: "`r~` and the ID of a recording or a clip. Directly below it are `master.m3u8` and a clip's `clip.mp4`.", schema: {type: string, pattern: "^r~[0-9a-f]{16}$"}}
+      - {name: directory, in: path, required: true, description: "`source`, a rendition's name, or `segments`.", schema: {type: string}}
+      - {name: file, in: path, required: true, description: "`index.m3u8`, `filled.m3u8`, or a segment from one of them.", schema: {type: string}}
+    get:
+      operationId: getRecordedFile
+      tags: [playback]
+      summary: Get a media playlist or a segment of a recording or a clip
+      description: >-
+        The playlists have type `EVENT`, and the live ones' sequence numbers, dates and gaps. What expired before it was archived
+        has `#EXT-X-SPARECAST-GAP:REASON=archive`, and if that was the source, `EXT-X-GAP` in every playlist.
+      security: []
+      responses:
+        "200": {description: The playlist or the immutable segment., content: {application/vnd.apple.mpegurl: {}, video/mp2t: {}}}
+        "206": {description: The requested range., content: {video/mp2t: {}}}
         default: {$ref: "#/components/responses/Error"}
   /hls/{channel}/cache-scope:
     parameters: [{$ref: "#/components/parameters/channel"}]
@@ -888,6 +1033,9 @@ components:
   parameters:
     channel: {name: channel, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     broadcast: {name: broadcast, in: path, required: true, description: Chosen by the publisher., schema: {$ref: "#/components/schemas/Name"}}
+    recording: {name: id, in: path, required: true, description: "The ID of a recording, a clip or evidence.", schema: {type: string}}
+    after: {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
+    recordingLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     server: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     ifMatch: {name: If-Match, in: header, description: "Answers 412 unless it lists the current `ETag`. `*` requires only existence, and lets the write apply late.", schema: {type: string}}
     requestID:
@@ -918,6 +1066,9 @@ components:
     Playlist:
       description: The playlist, which may be cached for 1 s.
       content: {application/vnd.apple.mpegurl: {}}
+    Recording:
+      description: The recording, clip or evidence.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Recording"}}}
     DrainState:
       description: The server's state.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
@@ -1064,6 +1215,21 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         disabled: {type: boolean}
+    Recording:
+      type: object
+      required: [id, channel, state, started_at, duration_seconds, export_url]
+      properties:
+        id: {type: string}
+        channel: {type: string}
+        state: {type: string, enum: [recording, ready]}
+        started_at: {type: string, format: date-time}
+        duration_seconds: {type: number, description: "While recording, 0 if the channel's owner did not answer."}
+        gap_seconds: {type: number, description: The part of the duration that was lost. Absent if 0.}
+        withdrawn: {type: boolean, description: A ban has hidden it from viewers for good. Absent if false.}
+        recording: {type: string, description: The recording that a clip was cut from.}
+        playlist_url: {type: string, description: "Absent for evidence. While recording, it is the rewindable live stream."}
+        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic. That of evidence needs an admin token."}
+        export_url: {type: string, description: "The source as MPEG-TS, for admins."}
     Backup:
       type: object
       required: [version, channels, pools, tokens]
@@ -1091,6 +1257,25 @@ components:
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}
         settings: {type: object, additionalProperties: {type: string}, description: The overrides by dotted key. They include any credential in `webhook.url`.}
+        recordings:
+          type: array
+          description: The ready recordings, clips and evidence. A restore adds those whose files its cluster's archive has.
+          items:
+            type: object
+            required: [id, kind, channel, first_sequence, pages, date_ns, written_at_ns]
+            properties:
+              id: {type: string}
+              kind: {type: string, enum: [recording, clip, evidence]}
+              channel: {$ref: "#/components/schemas/Name"}
+              recording: {type: string}
+              first_sequence: {type: integer}
+              pages:
+                type: array
+                items: {type: object, properties: {count: {type: integer}, duration_ns: {type: integer}, lost_duration_ns: {type: integer}, checksum: {type: string}}}
+              has_mp4: {type: boolean}
+              withdrawn: {type: boolean}
+              date_ns: {type: string}
+              written_at_ns: {type: string}
     RenditionCounts:
       type: array
       description: Playlist entries by outcome, lowest rendition first.
@@ -1236,6 +1421,15 @@ components:
         disk_failing: {type: boolean}
         bottleneck: {type: string, enum: [cpu, disk_or_link], description: Present while requests queue for this resource of the server.}
         disk_full: {type: boolean}
+        archive:
+          type: object
+          description: Absent while there is neither an archive nor evidence.
+          required: [recordings, spool_bytes, spool_limit_bytes]
+          properties:
+            recordings: {type: integer, description: That this server is writing.}
+            spool_bytes: {type: integer}
+            spool_limit_bytes: {type: integer}
+            error: {type: string, description: "Why uploads fail, while they do."}
         unresponsive: {type: array, items: {type: string}, description: "The servers that this one's writes do not wait for, although they would add a zone."}
         expiring_certificates:
           type: array
