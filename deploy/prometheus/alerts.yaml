@@ -188,6 +188,19 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: A cluster-wide setting differs between servers.}
+      - alert: SparecastArchiveFailing
+        expr: max by (job) (sparecast_archive_failing) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Uploads to the archive fail, and recordings wait in the spool."}
+      - alert: SparecastSpoolAlmostFull
+        expr: max by (job) (sparecast_archive_spool_bytes / sparecast_archive_spool_limit_bytes) > 0.75
+        labels: {severity: critical}
+        annotations: {summary: Recordings will get gaps unless the archive returns.}
+      - alert: SparecastRecordingGaps
+        expr: sum by (job) (increase(sparecast_archive_lost_segments_total[15m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: Segments expired before they were archived.}
       - alert: SparecastWebhooksFailing
         expr: |
           sum by (job) (sparecast_webhook_backlog) > 0

@@ -432,3 +432,38 @@ tests:
         exp_alerts:
           - exp_labels: {job: sparecast-bad, severity: warning}
             exp_annotations: {summary: A cluster-wide setting differs between servers.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_archive_failing{job="sparecast-good"}', values: 0+0x39 1}
+      - {series: 'sparecast_archive_failing{job="sparecast-bad"}', values: 0+0x35 1+0x4}
+    alert_rule_test:
+      - alertname: SparecastArchiveFailing
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: warning}
+            exp_annotations: {summary: "Uploads to the archive fail, and recordings wait in the spool."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_archive_spool_bytes{job="sparecast-good"}', values: 70+0x40}
+      - {series: 'sparecast_archive_spool_limit_bytes{job="sparecast-good"}', values: 100+0x40}
+      - {series: 'sparecast_archive_spool_bytes{job="sparecast-bad"}', values: 0+2x40}
+      - {series: 'sparecast_archive_spool_limit_bytes{job="sparecast-bad"}', values: 100+0x40}
+    alert_rule_test:
+      - alertname: SparecastSpoolAlmostFull
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: critical}
+            exp_annotations: {summary: Recordings will get gaps unless the archive returns.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_archive_lost_segments_total{job="sparecast-good"}', values: 2+0x40}
+      - {series: 'sparecast_archive_lost_segments_total{job="sparecast-bad"}', values: 0+0x35 1+0x4}
+    alert_rule_test:
+      - alertname: SparecastRecordingGaps
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: critical}
+            exp_annotations: {summary: Segments expired before they were archived.}

@@ -80,11 +80,12 @@ func (s *Service) waitForPlaylist(ctx context.Context, item *catalog.Item) (*rec
 	defer cancel()
 	for {
 		x, err := s.readIndex(ctx, item)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		} else if x.GetNextSequence() > x.FirstSequence {
+		case x.GetNextSequence() > x.FirstSequence:
 			return s.readPlaylist(ctx, x)
-		} else if !monotonic.Sleep(ctx, pollInterval) {
+		case !monotonic.Sleep(ctx, pollInterval):
 			return nil, fmt.Errorf("recording %s has no complete segment yet", item.ID)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A recording continues in a new one after MaxLength segments, which is 48 hours, or maxPageCount pages.
+	// MaxLength is 48 hours of segments. After those, or maxPageCount pages, a recording continues in a new one.
 	// That bounds its playlist, and lets the recordings of an endless broadcast expire.
 	MaxLength    = 48 * MaxPageLength
 	maxPageCount = 256

@@ -39,6 +39,7 @@ func (s Status) Diagnose() []Problem {
 	d := diagnosis{Status: s, problems: []Problem{}}
 	d.checkMetadata()
 	d.checkServers()
+	d.checkArchive()
 	d.checkCertificates()
 	d.checkSettings()
 	if s.HasQuorum && !s.IsStarting { // Otherwise these figures are outdated or absent.

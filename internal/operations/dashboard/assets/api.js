@@ -88,3 +88,11 @@ export const fetchChannel = (name, signal) => fetchJSON(`/v1/channels/${encodeUR
 
 /** @type {(name: string, signal: AbortSignal) => Promise<ChannelHistory>} */
 export const fetchChannelHistory = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/history`, signal);
+
+/**
+ * @typedef {{id: string, channel: string, state: string, started_at: string, duration_seconds: number, gap_seconds?: number,
+ *   withdrawn?: boolean, playlist_url?: string}} Recording
+ */
+
+/** @type {(name: string, list: string, limit: number, signal: AbortSignal) => Promise<Record<string, Recording[]>>} */
+export const fetchRecordings = (name, list, limit, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/${list}?limit=${limit}`, signal);

@@ -8,6 +8,7 @@ import { clearAllContent, getElement, setContent } from "./dom.js";
 import { readFragment, updateFragment } from "./fragment.js";
 import { Freshness } from "./freshness.js";
 import { Poller } from "./poller.js";
+import { loadRecordingTables } from "./recordings.js";
 
 const POLL_INTERVAL_MS = 2000;
 /** Above this age of the controller's figures, the server reports a problem. */
@@ -52,9 +53,9 @@ const listPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
 
 const detailPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   const name = readFragment().get("channel") ?? "";
-  const [channel, history] = await Promise.all([fetchChannel(name, signal), fetchChannelHistory(name, signal)]);
+  const [channel, history, recordings] = await Promise.all([fetchChannel(name, signal), fetchChannelHistory(name, signal), loadRecordingTables(name, signal)]);
   signal.throwIfAborted();
-  setContent("channel-detail", ...createChannelDetail(channel, history));
+  setContent("channel-detail", ...createChannelDetail(channel, history), ...recordings);
   detailFreshness.markCurrent();
 }, (error) => detailFreshness.markStale("Cannot read the channel.", error.message));
 
