@@ -84,7 +84,7 @@ func (m *Manager) proposeRecordings(p *proposal) {
 		if state == nil || state.isDeleted || state.recordings.FindRecording(change.Recording) == nil {
 			continue
 		}
-		if p.records = append(p.records, change.NewRecord(state.id)); change.IsAnnounced && m.options.EmitsEvents() {
+		if p.records = append(p.records, change.NewRecord(state.id)); change.IsAnnounced && m.options.EmitsEvents != nil && m.options.EmitsEvents() {
 			p.transaction.Puts = append(p.transaction.Puts, s.buildReadyEvent(state, state.recordings.FindRecording(change.Recording)))
 		}
 	}
