@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -23,10 +22,7 @@ func (w *worker) startAttempt(action scheduler.Action) {
 		output.Width = int(float64(output.Width) * s.costFactors[assigned.ID.Rendition] * s.model.getEffortCost(output.Effort))
 		request.Outputs = append(request.Outputs, output)
 	}
-	a.work = float64(synthetic.ModelWorkPerThread(request, s.plan.DecodeCost))
-	if noise := s.model.EncodeNoise; noise > 0 {
-		a.work *= math.Exp(noise*w.home.random.NormFloat64() - noise*noise/2)
-	}
+	a.work = float64(synthetic.ModelWorkPerThread(request, s.plan.DecodeCost)) * w.home.drawEncodeNoise(s.model.EncodeNoise)
 	w.attempts = append(w.attempts, a)
 	inputShare := first.Info.ComputeDecodeShare(a.Slice)
 	w.home.statistics.attemptCount++
@@ -42,7 +38,12 @@ func (w *worker) startAttempt(action scheduler.Action) {
 }
 
 func (w *worker) cancelAttempt(bundle job.Bundle) {
-	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool { return a.Bundle == bundle })
+	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool {
+		if a.Bundle == bundle && a.isEncoding {
+			w.addThreads(-a.threads, 0)
+		}
+		return a.Bundle == bundle
+	})
 	w.startEncodes()
 }
 
@@ -56,10 +57,8 @@ func (w *worker) startEncodes() {
 	for _, a := range w.attempts {
 		if freeSlots > 0 && a.isFetched && !a.isEncoding {
 			freeSlots -= a.threads
-			a.isEncoding, a.startedAt = true, w.home.now
-			endsAt := w.sim.plan.GetEncodeEnd(&w.Worker, a.startedAt, int64(a.work))
-			a.encodeTime = time.Duration(float64(endsAt-a.startedAt) / w.claimFactor)
-			w.scheduleAt(endsAt, func() { w.finishEncode(a) })
+			a.isEncoding, a.startedAt, a.previouslyLost = true, w.home.now, w.addThreads(a.threads, 0)
+			w.scheduleEncodeEnd(a.startedAt, int64(a.work)-a.previouslyLost, func() { w.finishEncode(a) })
 		}
 	}
 }
@@ -69,6 +68,7 @@ func (w *worker) finishEncode(a *attempt) {
 		return
 	}
 	c := w.connection
+	a.encodeTime = time.Duration(float64(w.sim.plan.GetEncodeEnd(&w.Worker, a.startedAt, int64(a.work)+w.addThreads(0, 0)-a.previouslyLost)-a.startedAt) / w.claimFactor)
 	w.cancelAttempt(a.Bundle)
 	c.sendToServer(func(p policy, now time.Duration) { p.FinishEncode(now, c.id, a.Bundle, a.encodeTime) })
 	w.scheduleAt(w.uplink.reserveTransfer(w.home.now, a.resultSize, w.LinkRate), func() { w.deliverResults(a) })

@@ -53,12 +53,14 @@ func (c *simulatedChannel) scheduleUploads(source timeline.Source, uploads []sce
 	if len(uploads) == 0 {
 		return
 	}
-	c.scheduleEvent(uploads[0].At+c.sim.model.StoreTime, func() {
-		source.Index = uploads[0].Index
-		c.home.runOnCPU(&c.member, c.sim.Parameters.CPU.Source, func() {
-			c.uploads, c.uploadTimes = append(c.uploads, source), append(c.uploadTimes, uploads[0].At)
-			c.requestBatch(c.home.now)
-			c.scheduleUploads(source, uploads[1:])
+	source.Index = uploads[0].Index
+	c.scheduleParts(source, uploads[0], 1, func() {
+		c.scheduleEvent(uploads[0].At+c.sim.model.StoreTime, func() {
+			c.home.runOnCPU(&c.member, c.sim.Parameters.CPU.Source, func() {
+				c.uploadTimes = append(c.uploadTimes, uploads[0].At)
+				c.queueUpload(c.addParts(source, partCount))
+				c.scheduleUploads(source, uploads[1:])
+			})
 		})
 	})
 }
@@ -90,8 +92,8 @@ func (c *simulatedChannel) runBatch() {
 	var records []timeline.Record
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
-		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output, _ bool) job.Selection {
-			selection := owner.selectJobs(c, source.Info, outputs)
+		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output, isStreamed bool) job.Selection {
+			selection := owner.selectJobs(c, source.Info, outputs, isStreamed)
 			c.recordEffort(selection.Effort)
 			outputCount := len(outputs)
 			c.home.deferToBarrier(func() { s.shedOrder.recordSelection(s.barrier.now, selection, outputCount) })
@@ -132,6 +134,9 @@ func (c *simulatedChannel) applyRecord(record *timeline.Record, commit timeline.
 		c.home.deferToBarrier(func() { s.recordError(fmt.Errorf("apply a record of channel %s: %w", c.Name, err)) })
 		return
 	}
+	if update, exists := c.log.GetFeed(record.Sequence); exists && (record.Kind == timeline.KindPart || record.Kind == timeline.KindSource) {
+		c.getOwner().feedSegment(update)
+	}
 	switch record.Kind {
 	case timeline.KindSource:
 		outcome := history.SegmentOutcome{
@@ -147,7 +152,10 @@ func (c *simulatedChannel) applyRecord(record *timeline.Record, commit timeline.
 	case timeline.KindEntry:
 		c.getOwner().policy.CloseJob(c.home.now, record.GetJobID())
 		if record.Rendition < len(c.Outputs) {
-			c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition].State = stateByGapReason[record.GetGapReason()]
+			entry := &c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition]
+			if entry.State = stateByGapReason[record.GetGapReason()]; entry.State == history.Missed && c.hasParts() {
+				entry.PublishedShare = c.computePublishedShare(record.GetJobID())
+			}
 		}
 		c.recordListings()
 	case timeline.KindDue:
@@ -193,6 +201,7 @@ func (c *simulatedChannel) recoverJobs(isFailover, isHandedOver bool) {
 		jobs[index].IsHandedOver = isHandedOver
 	}
 	c.addJobs(jobs)
+	c.feedOpenSegments()
 	c.requestBatch(c.home.now)
 }
 

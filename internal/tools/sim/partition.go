@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -56,6 +57,14 @@ func (p *partition) drawDelay(mean time.Duration) time.Duration {
 // drawServiceTime returns a delay that is half constant and half exponential.
 func (p *partition) drawServiceTime(mean time.Duration) time.Duration {
 	return time.Duration(float64(mean/2)*p.slowdown) + p.drawDelay(mean/2)
+}
+
+// drawEncodeNoise returns a log-normal factor with mean 1.
+func (p *partition) drawEncodeNoise(deviation float64) float64 {
+	if deviation == 0 {
+		return 1
+	}
+	return math.Exp(deviation*p.random.NormFloat64() - deviation*deviation/2)
 }
 
 // drawOffset returns a uniform delay below limit.

@@ -13,12 +13,15 @@ type CPUCosts struct {
 	Fetch  time.Duration `yaml:"fetch"`
 	// Result is for each rendition in an upload.
 	Result time.Duration `yaml:"result"`
+	// Part is Source for each further part of a low-latency channel, and PartResult for all renditions that a stream delivers of one.
+	Part       time.Duration `yaml:"part"`
+	PartResult time.Duration `yaml:"part_result"`
 	// Step is for each of scheduler.Scheduler.CountSteps.
 	Step time.Duration `yaml:"step"`
 }
 
 func (c CPUCosts) findMinimum() time.Duration {
-	return min(c.Message, c.Connection, c.Source, c.Fetch, c.Result, c.Step)
+	return min(c.Message, c.Connection, c.Source, c.Fetch, c.Result, c.Part, c.PartResult, c.Step)
 }
 
 // processor models the cores of a server. Requests share one FIFO run queue. The scheduler's tick does not wait

@@ -43,10 +43,11 @@ type server struct {
 	baseline   *baseline
 	tracker    *shedding.Tracker
 	controller *shedding.Controller
+	feeds      map[job.SegmentID]*feed
 }
 
 func (s *simulation) startServer(id cluster.ServerID) *server {
-	v := &server{partition: s.partitions[id-1], sim: s, id: id, startedAt: s.barrier.now, isRunning: true, tracker: shedding.NewTracker()}
+	v := &server{partition: s.partitions[id-1], sim: s, id: id, startedAt: s.barrier.now, isRunning: true, tracker: shedding.NewTracker(), feeds: map[job.SegmentID]*feed{}}
 	v.commitPhase = v.drawOffset(s.model.CommitInterval).Truncate(resolution)
 	if s.Policy != PolicySparecast {
 		v.baseline = newBaseline(s.Policy, s.Parameters.Baseline, s.plan.SlotPixelRate)
@@ -90,11 +91,16 @@ func (v *server) runPolicy() {
 			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.startAttempt(action) })
 		case scheduler.ActionCancel:
 			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.cancelAttempt(action.Bundle) })
+		case scheduler.ActionStartStream, scheduler.ActionShortenStream, scheduler.ActionCancelStream:
+			v.applyStreamAction(action)
 		case scheduler.ActionRelease:
 			s.getConnection(action.Worker).sendToWorker(func(w *worker) {
 				v.deferToBarrier(func() { w.connect(s.servers[action.Server-1]) })
 			})
 		}
+	}
+	if v.now%time.Second == 0 {
+		v.removeExpiredFeeds()
 	}
 	if v.delegate == nil {
 		return
@@ -122,15 +128,16 @@ func (v *server) updateDelegate() {
 	if delegate != v.delegate {
 		v.delegate = delegate
 		v.scheduler.RecallJobs(v.now)
+		v.recallFeeds()
 	}
 }
 
-func (v *server) selectJobs(c *simulatedChannel, info media.SegmentInfo, outputs []media.Output) job.Selection {
+func (v *server) selectJobs(c *simulatedChannel, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection {
 	s := v.sim
 	if v.baseline != nil {
 		return job.Selection{Count: v.baseline.selectJobs(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)}
 	}
-	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, s.plan.Ladder, info, outputs, false)
+	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, s.plan.Ladder, info, outputs, isStreamed)
 }
 
 func (v *server) sendReport() {

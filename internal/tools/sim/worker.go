@@ -30,6 +30,7 @@ type worker struct {
 	heartbeatDueAt    time.Duration
 	heartbeatCallback func()
 	downlink, uplink  link
+	cores             scenario.SharedCores
 }
 
 type attempt struct {
@@ -39,6 +40,7 @@ type attempt struct {
 	work                  float64 // Of each thread, in pixels of a slot of speed 1.
 	startedAt, encodeTime time.Duration
 	resultSize            int
+	previouslyLost        int64 // The result of addThreads at its start.
 }
 
 func (s *simulation) scheduleWorker(spec *scenario.Worker) {
@@ -99,7 +101,7 @@ func (w *worker) connect(destination *server) {
 	c.serverDeliveryAt = w.home.now + connectRoundTrips*(w.RoundTrip+2*s.model.MessageDelay)
 	s.connections, w.connection = append(s.connections, c), c
 	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool { return !a.isEncoding })
-	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
+	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, CanStream: true, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
 	if w.home.now > 0 { // The pool of the first instant was connected before the run.
 		destination.runOnCPU(nil, s.Parameters.CPU.Connection, func() {})
 	}
@@ -152,7 +154,7 @@ func (w *worker) appendProgress(running []scheduler.Progress, at time.Duration) 
 		for _, change := range w.Changes {
 			seconds -= (1 - change.Factor) * max(0, min(change.End, at)-max(change.Start, a.startedAt)).Seconds()
 		}
-		running = append(running, scheduler.Progress{Bundle: a.Bundle, Fraction: seconds * w.Speed * w.sim.plan.SlotPixelRate / a.work})
+		running = append(running, scheduler.Progress{Bundle: a.Bundle, Fraction: (seconds*w.Speed*w.sim.plan.SlotPixelRate - float64(w.addThreads(0, 0)-a.previouslyLost)) / a.work})
 	}
 	return running
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -25,7 +26,9 @@ type timerEncoder struct {
 	worker  *scenario.Worker
 	clock   *runclock.Clock
 	onPhase func(report.Phase, string, time.Duration)
-	cores   sharedCores
+
+	coresMutex sync.Mutex
+	cores      scenario.SharedCores
 }
 
 // Encode implements encoder.Encoder. Each worker salts its results, so that two results of one job

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -12,27 +11,11 @@ import (
 // minSharingDelay is the least delay by other threads for which a timer is set again.
 const minSharingDelay = time.Millisecond
 
-// sharedCores divides a worker's slots equally among its threads while a stream computes, as a kernel does.
-// Otherwise a stream, which takes no slot, would cost a timer nothing.
-type sharedCores struct {
-	mutex                          sync.Mutex
-	threadCount, streamThreadCount int
-	// lostPixels is what a thread that has run since the start has lost to the others until updatedAt.
-	lostPixels float64
-	updatedAt  time.Duration
-}
-
-// addThreads changes the numbers of threads that compute, and returns sharedCores.lostPixels.
+// addThreads is scenario.SharedCores.AddThreads.
 func (e *timerEncoder) addThreads(count, streamCount int) int64 {
-	c := &e.cores
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := e.clock.Now()
-	if c.streamThreadCount > 0 && c.threadCount > e.worker.Slots {
-		c.lostPixels += (1 - float64(e.worker.Slots)/float64(c.threadCount)) * e.plan.CountEncodedPixels(e.worker, c.updatedAt, now)
-	}
-	c.threadCount, c.streamThreadCount, c.updatedAt = c.threadCount+count, c.streamThreadCount+streamCount, now
-	return int64(c.lostPixels)
+	e.coresMutex.Lock()
+	defer e.coresMutex.Unlock()
+	return e.cores.AddThreads(e.plan, e.worker, e.clock.Now(), count, streamCount)
 }
 
 // EncodeParts implements encoder.PartEncoder.
