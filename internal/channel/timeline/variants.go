@@ -68,8 +68,9 @@ func (c *Channel) describeRendition(rendition int, output media.Output) Variant 
 		v.Bandwidth = max(v.Bandwidth, v.AverageBandwidth*5/4+50_000) // For the encoder's buffer and MPEG-TS.
 	case v.Bandwidth > 0:
 		v.AverageBandwidth = v.Bandwidth // Synthetic segments have one size, which may be scaled.
-	default:
-		v.Bandwidth = v.AverageBandwidth
+	default: // They are proportional to their source. A channel with parts is offered before its first result.
+		v.Bandwidth = max(1, int(int64(output.Bitrate)*int64(c.broadcast.peakBitrates[0])/usualSourceBitrate))
+		v.AverageBandwidth = v.Bandwidth
 	}
 	return v
 }
