@@ -25,6 +25,7 @@ type simulatedChannel struct {
 
 	uploads      []timeline.Source // Stored, and waiting for their commit.
 	uploadTimes  []time.Duration   // Of the sources that are not committed.
+	epoch        int64             // Counts the changes of the owner.
 	isCommitting bool
 	effort       media.Effort  // Of the latest segment.
 	batchAt      time.Duration // The earliest scheduled batch.
@@ -135,7 +136,7 @@ func (c *simulatedChannel) applyRecord(record *timeline.Record, commit timeline.
 		return
 	}
 	if update, exists := c.log.GetFeed(record.Sequence); exists && (record.Kind == timeline.KindPart || record.Kind == timeline.KindSource) {
-		c.getOwner().feedSegment(update)
+		c.feedSegment(update)
 	}
 	switch record.Kind {
 	case timeline.KindSource:
@@ -201,6 +202,7 @@ func (c *simulatedChannel) recoverJobs(isFailover, isHandedOver bool) {
 		jobs[index].IsHandedOver = isHandedOver
 	}
 	c.addJobs(jobs)
+	c.epoch++
 	c.feedOpenSegments()
 	c.requestBatch(c.home.now)
 }

@@ -116,6 +116,9 @@ func (s *simulation) moveShard(shard int, destination *server, isFailover bool) 
 	for _, c := range s.channels {
 		if c.id.GetShard(shardCount) == shard {
 			previous.tracker.ReleaseChannel(c.id)
+			if c.hasParts() && !previous.tracker.GetScheduler().IsSole {
+				previous.dropFeeds(c)
+			}
 			c.recoverJobs(isFailover, previous.isRunning)
 			if isFailover { // The failed server had as many publishers as channels.
 				destination.runOnCPU(nil, s.Parameters.CPU.Connection, func() {})

@@ -55,15 +55,21 @@ func (c *simulatedChannel) queueUpload(source timeline.Source) {
 // feedOpenSegments follows a change of the channel's owner or of its scheduler.
 func (c *simulatedChannel) feedOpenSegments() {
 	for _, update := range c.log.ListFeeds() {
-		c.getOwner().feedSegment(update)
+		c.feedSegment(update)
 	}
 }
 
-// offerPartResults gives the owner the first resultCount parts of a stream, and returns the renditions that it refuses.
-func (c *simulatedChannel) offerPartResults(s *stream, renditions job.RenditionSet, resultCount int) (refused job.RenditionSet) {
-	for rendition := range renditions.All() {
+func (c *simulatedChannel) feedSegment(update job.Feed) {
+	update.Epoch = c.epoch
+	c.getOwner().feedSegment(update)
+}
+
+// offerPartResults gives the owner the parts in the range of s, and returns the renditions that it refuses.
+func (c *simulatedChannel) offerPartResults(s job.Stream, attemptID uint64) (refused job.RenditionSet) {
+	resultCount := s.EndIndex - s.FirstIndex
+	for rendition := range s.Renditions.All() {
 		err := c.log.AcceptPartResult(job.PartResult{
-			ID: s.GetJob(rendition), AttemptID: s.attemptID, FirstIndex: s.FirstIndex, Sizes: slices.Repeat([]int{1}, resultCount),
+			ID: s.GetJob(rendition), AttemptID: attemptID, FirstIndex: s.FirstIndex, Sizes: slices.Repeat([]int{1}, resultCount),
 			Object: object.Ref{Key: object.Key{Channel: c.id, Nonce: uint64(rendition + 1)}, Size: resultCount},
 		})
 		if err != nil {

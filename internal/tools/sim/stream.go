@@ -13,7 +13,7 @@ import (
 // feed is the dispatcher's state of a segment whose jobs are fed parts.
 type feed struct {
 	job.Feed
-	streams []*stream
+	streams []*stream // Ended ones included, whose results a new owner may lack.
 }
 
 // stream is one job.Stream at its server. It ends with its connection.
@@ -25,7 +25,8 @@ type stream struct {
 	attemptID  uint64
 	// sentEnd follows the last part that was sent, and deliveredCount counts those that the scheduler has taken.
 	sentEnd, deliveredCount int
-	hasSentLast             bool
+	taken                   job.RenditionSet // Of the latest of them.
+	hasSentLast, isEnded    bool
 }
 
 // feedSegment passes the saved parts of an owned segment to the scheduler of this server or of its delegate.
@@ -41,8 +42,16 @@ func (v *server) feedSegment(update job.Feed) {
 func (v *server) recallFeeds() {
 	for _, c := range v.sim.channels {
 		if c.hasParts() && c.getOwner() == v {
+			v.dropFeeds(c)
 			c.feedOpenSegments()
 		}
+	}
+}
+
+// dropFeeds ends the streams of a channel that another server schedules from now on. It runs at a barrier.
+func (v *server) dropFeeds(c *simulatedChannel) {
+	for _, update := range c.log.ListFeeds() {
+		v.scheduler.DropFeed(v.now, update.SegmentID)
 	}
 }
 
@@ -54,10 +63,16 @@ func (v *server) updateFeed(update job.Feed) {
 	} else if update.Precedes(&f.Feed) {
 		return
 	}
+	hasNewOwner := update.Epoch != f.Epoch
 	f.Feed = update
 	v.scheduler.FeedSegment(v.now, update)
 	for _, s := range f.streams {
-		s.sendParts()
+		if hasNewOwner && s.deliveredCount > 0 {
+			s.offerResults()
+		}
+		if !s.isEnded {
+			s.sendParts()
+		}
 	}
 }
 
@@ -67,11 +82,13 @@ func (v *server) removeExpiredFeeds() {
 
 func (v *server) applyStreamAction(action scheduler.Action) {
 	f := v.feeds[action.Stream.SegmentID]
-	if action.Kind == scheduler.ActionStartStream {
+	if f == nil {
+		return
+	} else if action.Kind == scheduler.ActionStartStream {
 		v.startStream(f, action)
 		return
 	}
-	index := slices.IndexFunc(f.streams, func(s *stream) bool { return s.ID == action.Stream.ID })
+	index := slices.IndexFunc(f.streams, func(s *stream) bool { return s.ID == action.Stream.ID && !s.isEnded })
 	if index < 0 {
 		return
 	}
@@ -113,36 +130,40 @@ func (s *stream) sendParts() {
 }
 
 func (s *stream) end() {
-	s.feed.streams = slices.DeleteFunc(s.feed.streams, func(other *stream) bool { return other == s })
+	s.isEnded = true
 	s.connection.sendToWorker(func(w *worker) { w.cancelStream(s.encode) })
 }
 
 // receiveResult stores the next part, and offers it to the owner.
 func (s *stream) receiveResult(busyTime time.Duration) {
-	v, channel := s.connection.server, s.connection.server.sim.channelsByID[s.Channel]
+	v := s.connection.server
 	taken := v.scheduler.RecordStreamPart(v.now, s.ID, busyTime)
 	if !v.scheduler.IsStreaming(s.ID) {
 		s.end()
 	}
-	if taken == 0 {
-		return
+	if taken != 0 {
+		s.taken, s.deliveredCount = taken, s.deliveredCount+1
+		v.runOnCPU(nil, v.sim.Parameters.CPU.PartResult, s.offerResults)
 	}
-	s.deliveredCount++
-	resultCount := s.deliveredCount
-	var offer func()
-	offer = func() {
-		if !channel.getOwner().isRunning {
-			channel.scheduleEvent(channel.home.now+uploadRetryDelay, offer)
-		} else if refused := channel.offerPartResults(s, taken, resultCount); refused != 0 {
-			channel.home.deferToBarrier(func() { v.scheduler.RefuseStream(v.now, s.ID, refused) })
+}
+
+// offerResults is lost if the owner has failed. Its successor's feed causes another.
+func (s *stream) offerResults() {
+	v, offered, epoch := s.connection.server, s.Stream, s.feed.Epoch
+	channel, storedAt := v.sim.channelsByID[s.Channel], v.now+v.drawServiceTime(v.sim.model.StoreTime)
+	offered.Renditions, offered.EndIndex = s.taken, s.FirstIndex+s.deliveredCount
+	offer := func() {
+		if !channel.getOwner().isRunning || epoch != channel.epoch {
+			return
+		}
+		if offered.Renditions = channel.offerPartResults(offered, s.attemptID); offered.Renditions != 0 {
+			nextIndex := channel.log.CountVariantParts(offered.Sequence)
+			channel.home.deferToBarrier(func() { v.scheduler.RefuseStream(v.now, offered, nextIndex) })
 		}
 	}
-	v.runOnCPU(nil, v.sim.Parameters.CPU.PartResult, func() {
-		storedAt := v.now + v.drawServiceTime(v.sim.model.StoreTime)
-		if channel.home == v.partition {
-			channel.scheduleEvent(storedAt, offer)
-		} else {
-			v.deferToBarrier(func() { channel.scheduleEvent(storedAt, offer) })
-		}
-	})
+	if channel.home == v.partition {
+		channel.scheduleEvent(storedAt, offer)
+	} else {
+		v.deferToBarrier(func() { channel.scheduleEvent(storedAt, offer) })
+	}
 }
