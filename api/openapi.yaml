@@ -80,7 +80,7 @@ paths:
                 record: {type: boolean, description: "Records each broadcast. 409 without `archive.url`."}
                 playback_policy: {type: string, enum: [public, signed], description: "A signed channel's media needs a playback token."}
                 ladder: {type: string, description: "A ladder's name or `default`, from the next broadcast on. 400 if it does not exist."}
-                max_bitrate: {type: integer, minimum: 0, maximum: 1000000000, description: "Refuses a source above this many bits per second: at least 100000, or 0 for no limit."}
+                max_bitrate: {type: integer, minimum: 0, maximum: 1000000000, description: "Bits per second: at least 100000, or 0 for no limit. A segment that exceeds it by more than a tenth plus one second's bits gets 413, or ends its stream with the reason in `last_disconnect`. A stream keeps the value of its start."}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
                 stream_key: {type: string, pattern: '^[A-Za-z0-9_-][A-Za-z0-9_.~-]{7,127}$', description: "Generated if absent at creation. Choose a random one, since it is stored as an unsalted SHA-256. 409 if another channel has it."}
       responses:
@@ -490,7 +490,7 @@ paths:
   /hls/{channel}/{rendition}/{playlist}:
     parameters:
       - {$ref: "#/components/parameters/channel"}
-      - {name: rendition, in: path, required: true, description: "`source` or a name in the ladder.", schema: {type: string, examples: [720p60]}}
+      - {name: rendition, in: path, required: true, description: "`source` or a name in the broadcast's ladder.", schema: {type: string, examples: [720p60]}}
       - name: playlist
         in: path
         required: true
@@ -743,6 +743,59 @@ paths:
       responses:
         "204": {description: The tokens are stored.}
         "409": {$ref: "#/components/responses/Error", description: The cluster has a valid admin token and no pending seed.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/thumbnail:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getChannelThumbnail
+      tags: [channels]
+      summary: Get the picture at `thumbnail_url` without a playback token or origin secret
+      responses:
+        "200": {description: No cache may store it., content: {image/jpeg: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ladders:
+    get:
+      operationId: listLadders
+      tags: [channels]
+      summary: List the ladders
+      responses:
+        "200":
+          description: "`default`, which is the configuration's, and then the named ones."
+          content: {application/json: {schema: {type: object, required: [ladders], properties: {ladders: {type: array, items: {$ref: "#/components/schemas/Ladder"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ladders/{name}:
+    parameters: [{name: name, in: path, required: true, description: "`default` can only be read.", schema: {$ref: "#/components/schemas/Name"}}]
+    get:
+      operationId: getLadder
+      tags: [channels]
+      summary: Get a ladder
+      responses:
+        "200": {$ref: "#/components/responses/Ladder"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putLadder
+      tags: [channels]
+      summary: Create or replace a ladder
+      description: >-
+        A channel selects it with its field `ladder`. Playlists keep the ladder of their first segment until they end, also through reconnects and takeovers.
+        One cut line sheds the renditions of all ladders by falling width x height x frame_rate, and never a ladder's lowest.
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {name: If-None-Match, in: header, description: Answers 412 if the ladder exists., schema: {type: string, enum: ["*"]}}, {$ref: "#/components/parameters/requestID"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Ladder"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Ladder"}
+        "201": {$ref: "#/components/responses/Ladder"}
+        "400": {$ref: "#/components/responses/Error", description: "A field is invalid, or the lowest video rendition has more pixels per second than the default ladder's."}
+        "409": {$ref: "#/components/responses/Error", description: "There are 64 ladders, or a server still runs release 0.3."}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteLadder
+      tags: [channels]
+      summary: Delete a ladder
+      description: Running broadcasts keep it.
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
+      responses:
+        "204": {description: It is deleted.}
+        "409": {$ref: "#/components/responses/Error", description: A channel's field `ladder` names it.}
         default: {$ref: "#/components/responses/Error"}
   /v1/pools:
     get:
@@ -1055,6 +1108,10 @@ components:
       description: The channel; status 201 if it was created.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Channel"}}}
+    Ladder:
+      description: The ladder; status 201 if it was created.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Ladder"}}}
     Pool:
       description: The pool.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
@@ -1088,7 +1145,7 @@ components:
         accepts_parts: {type: boolean, description: The broadcast has low latency.}
     Channel:
       type: object
-      required: [name, id, viewers, priority, protected, disabled, live, latency_mode, record, playback_policy, ladder, max_bitrate]
+      required: [name, id, viewers, priority, protected, disabled, live, thumbnail_url, latency_mode, record, playback_policy, ladder, max_bitrate]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         id: {type: string, description: Random; a recreated channel has another.}
@@ -1097,6 +1154,8 @@ components:
         protected: {type: boolean}
         disabled: {type: boolean}
         live: {type: boolean}
+        started_at: {type: string, format: date-time, description: "The start of the live broadcast, which a reconnect does not change. Absent while the channel is offline."}
+        thumbnail_url: {type: string, description: "A path, which answers 404 while the channel is offline."}
         latency_mode: {type: string, enum: [standard, low], description: "Of the next broadcast: the channel's own, or else the servers' setting."}
         record: {type: boolean}
         playback_policy: {type: string, enum: [public, signed]}
@@ -1104,11 +1163,30 @@ components:
         max_bitrate: {type: integer}
         stream_key: {type: string, description: Only in the response to the request that set it.}
         srt_passphrase: {type: string, description: "Comes with stream_key, and changes with it. The credential of encrypted SRT, whose stream ID is the channel's name."}
+    Ladder:
+      type: object
+      required: [renditions]
+      properties:
+        name: {$ref: "#/components/schemas/Name", description: Optional in a request.}
+        renditions:
+          type: array
+          description: 1 to 8 video renditions, lowest first, and at most one with `audio_only`. Sizes and frame rates are upper bounds; a rendition that is not below the source is left out.
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,31}$", description: "Its path element; neither `source` nor `segments`."}
+              width: {type: integer, minimum: 16, maximum: 4096, description: The longer side.}
+              height: {type: integer, minimum: 16, maximum: 2304}
+              frame_rate: {type: number, minimum: 1}
+              bitrate: {type: integer, minimum: 10000, maximum: 50000000, description: Video bits per second.}
+              audio_only: {type: boolean, description: "Replaces the four numbers. The variant has the source's audio, needs no worker, is never shed, and is listed last in `master.m3u8` if the source has audio."}
     ChannelDetail:
       allOf: [{$ref: "#/components/schemas/Channel"}]
       type: object
       required: [segments]
       properties:
+        broadcast_ladder: {type: string, description: "The name of the ladder that `segments` have; `ladder` is that of the next broadcast."}
         input: {$ref: "#/components/schemas/Input"}
         last_disconnect:
           type: object
@@ -1257,6 +1335,7 @@ components:
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}
         settings: {type: object, additionalProperties: {type: string}, description: The overrides by dotted key. They include any credential in `webhook.url`.}
+        ladders: {type: array, items: {$ref: "#/components/schemas/Ladder"}}
         recordings:
           type: array
           description: The ready recordings, clips and evidence. A restore adds those whose files its cluster's archive has.
@@ -1278,12 +1357,13 @@ components:
               written_at_ns: {type: string}
     RenditionCounts:
       type: array
-      description: Playlist entries by outcome, lowest rendition first.
+      description: Playlist entries by outcome for the rendition names of all ladders, in the reverse of the shed order.
       items:
         type: object
         required: [name, published, shed, missed, input_errors]
         properties:
           name: {type: string}
+          lowest: {type: boolean, description: It is never shed.}
           published: {type: integer}
           shed: {type: integer}
           missed: {type: integer}

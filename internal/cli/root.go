@@ -28,6 +28,7 @@ func NewRootCommand() *cobra.Command {
 		newChannelCommand(),
 		newRecordingCommand(),
 		newSettingsCommand(),
+		newLadderCommand(),
 		newPoolCommand(),
 		newTokenCommand(),
 		newSigningKeyCommand(),

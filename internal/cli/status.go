@@ -71,7 +71,7 @@ func describeShedOrder(status admin.Status) string {
 	if status.CutLine.HasEconomy {
 		steps = append(steps, "economy settings")
 	}
-	for index := len(status.Renditions) - 1; index > 0; index-- {
+	for index := len(status.Renditions) - 1; index > 0 && !status.Renditions[index].IsLowest; index-- {
 		steps = append(steps, status.Renditions[index].Name)
 	}
 	text := cmp.Or(strings.Join(steps, ", then "), "nothing can be shed")

@@ -47,6 +47,7 @@ type backendState struct {
 	writeCount  int
 
 	authenticationError error
+	maxBitrate          int
 	isAhead             bool
 	appendErrors        []error // Each fails one AppendSource.
 }
@@ -89,7 +90,8 @@ func (b *backend) FindChannelByKey(_ context.Context, key string) (channel.Chann
 	if key != streamKey {
 		return channel.Channel{}, channel.ErrInvalidKey
 	}
-	return channel.Channel{ID: 1, Name: channelName}, b.getState().authenticationError
+	state := b.getState()
+	return channel.Channel{ID: 1, Name: channelName, Features: channel.Features{MaxBitrate: state.maxBitrate}}, state.authenticationError
 }
 
 func (b *backend) RecordInput(_ channel.ID, status channel.InputStatus) {

@@ -20,7 +20,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 	request.Validate = func(data []byte, _ uint64) error {
 		onReceipt()
 		if u.source.Info.Opaque {
-			return cmp.Or(newInputError(u.checkWholeParts(data)), s.checkLimits(len(data), u.source.Info))
+			return cmp.Or(newInputError(u.checkWholeParts(data)), s.checkLimits(len(data), u.source.Info, u.maxBitrate))
 		}
 		inspection, err := mpegts.InspectUpload(data, u.exactDuration)
 		listedGap, findErr := s.findListedGap(ctx, request.Channel, u, inspection.LeadingGap)
@@ -69,5 +69,5 @@ func (s *Service) acceptInspection(u *upload, size int, inspection mpegts.Inspec
 	}
 	inspection.Info.EndsInGOP = u.source.Info.EndsInGOP
 	u.source.Info, u.keyframes = inspection.Info, inspection.Keyframes
-	return s.checkLimits(size, inspection.Info)
+	return s.checkLimits(size, inspection.Info, u.maxBitrate)
 }

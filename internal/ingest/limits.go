@@ -11,8 +11,19 @@ import (
 // little more than a keyframe. The owner's pacing bounds the bitrate of a series of such segments.
 const minRateInterval = time.Second
 
-// checkLimits refuses a segment of size bytes whose bitrate or frame rate is too high.
-func (s *Service) checkLimits(size int, info media.SegmentInfo) error {
+// A segment may exceed its channel's max_bitrate by a share for audio and the container, and by the buffer of the
+// encoder's rate control. So an encoder that is set to the limit is never refused.
+const (
+	channelBitrateTolerance = 1.1
+	encoderBufferSeconds    = 1
+)
+
+// checkLimits refuses a segment of size bytes whose bitrate or frame rate is too high. channelLimit is the channel's max_bitrate, or 0.
+func (s *Service) checkLimits(size int, info media.SegmentInfo, channelLimit int) error {
+	if channelLimit > 0 && 8*float64(size) > float64(channelLimit)*(channelBitrateTolerance*info.Duration.Seconds()+encoderBufferSeconds) {
+		return newStatusError(http.StatusRequestEntityTooLarge, "bitrate is %.2f Mbit/s; the channel's max_bitrate is %.2f Mbit/s, so lower the encoder's bitrate",
+			float64(computeBitrate(size, info.Duration))/1e6, float64(channelLimit)/1e6)
+	}
 	interval := max(info.Duration, minRateInterval)
 	bitrate, limit := float64(computeBitrate(size, interval)), float64(s.options.MaxBitrate)
 	if bitrate > limit*media.MaxSegmentBitrate/media.MaxBitrate {

@@ -74,3 +74,23 @@ func TestStatusNamesAPublisherThatIsTooFast(t *testing.T) {
 		})
 	})
 }
+
+func TestMaxBitrateOfAChannelEndsAStreamWithTheReason(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t)
+		server.update(func(state *backendState) { state.maxBitrate = 100_000 })
+		dial(t, server).send(newStream(t, 2, 400))
+		require.Zero(t, server.waitForDisconnect(t, "the channel's max_bitrate is 0.10 Mbit/s").writeCount)
+	})
+}
+
+func TestMaxBitrateOfAChannelRefusesANumberedSegment(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) { options.AllowOpaque = true })
+	server.update(func(state *backendState) { state.maxBitrate = 2_000_000 })
+	const opaquePath = "arena/a/0?duration=4&source=1080p60"
+	require.Regexp(t, "^413 .*bitrate is 3.00 Mbit/s; the channel's max_bitrate is 2.00", server.request(t, "PUT", opaquePath, streamKey, opaqueType, make([]byte, 1_500_000)))
+	require.Regexp(t, "^413 .*max_bitrate", server.request(t, "PUT", "arena/a/0", streamKey, "", mpegtstest.NewSegment(t, 0, 6000)))
+	server.waitForDisconnect(t, "max_bitrate")
+	require.Regexp(t, "^201 ", server.request(t, "PUT", opaquePath, streamKey, opaqueType, make([]byte, 1_340_000)), "2 Mbit/s with audio and a drained encoder buffer")
+}

@@ -51,6 +51,7 @@ type upload struct {
 	hadRecentData                   bool // Before the body was read.
 	// startRevision is the value of httpapi.StartRevisionHeader, or 0.
 	startRevision int64
+	maxBitrate    int // The channel's, or 0.
 	keyframes     mpegts.KeyframeSpans
 	// firstPartIndex is that of source.Parts[0] in its segment, until the body is saved.
 	firstPartIndex int
@@ -62,6 +63,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if err != nil {
 		return newInputError(err)
 	}
+	u.maxBitrate = p.channel.MaxBitrate
 	id := SegmentID{p.channel.ID, u.source.Index}
 	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges(r.Context(), id) {
 		return errCongested

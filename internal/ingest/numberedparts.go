@@ -232,7 +232,7 @@ func (s *Service) saveChunk(ctx context.Context, p publisher, u *upload, body io
 		return receipt, newInputError(err)
 	} else if size > media.MaxSegmentSize {
 		return receipt, fmt.Errorf("%w: segment has %d bytes, expected at most %d", replica.ErrTooLarge, size, media.MaxSegmentSize)
-	} else if err := s.checkLimits(size, source.Info); err != nil {
+	} else if err := s.checkLimits(size, source.Info, u.maxBitrate); err != nil {
 		return receipt, err
 	}
 	if err := open.chain.Extend(data, func(content []byte) (object.Ref, error) { return s.storeObject(ctx, id, content) }); err != nil {

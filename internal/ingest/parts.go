@@ -50,7 +50,7 @@ func (s *session) saveParts() error {
 	if newest == nil || s.savedCount.Load() == 0 || newest.cutIndex != s.parts.nextCutIndex || s.parts.isRefused || len(newest.Data) == s.parts.chain.GetRef().Size {
 		return nil
 	}
-	if err := s.service.checkLimits(len(newest.Data), newest.Info); err != nil {
+	if err := s.service.checkLimits(len(newest.Data), newest.Info, s.channel.MaxBitrate); err != nil {
 		return nil //nolint:nilerr // A rate may be within the limit for the complete segment, which is checked too.
 	}
 	_, err := s.commitSegment(newest)

@@ -92,7 +92,7 @@ func (s *session) saveNext() (isOpen bool, err error) {
 // saveSegment commits a segment, and updates the channel's status. It skips one that needs the keyframe of ended playlists.
 func (s *session) saveSegment(segment *queuedSegment) error {
 	service, size := s.service, len(segment.Data)
-	if err := service.checkLimits(size, segment.Info); err != nil {
+	if err := service.checkLimits(size, segment.Info, s.channel.MaxBitrate); err != nil {
 		return err
 	}
 	segment.shiftTimestamps(s.shiftTicks)

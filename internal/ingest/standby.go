@@ -45,7 +45,7 @@ func (s *session) startBroadcast() error {
 		return nil
 	}
 	s.queueSpace.Release(getQueueWeight(len(first.Data)))
-	if err := s.service.checkLimits(len(first.Data), first.Info); err != nil {
+	if err := s.service.checkLimits(len(first.Data), first.Info, s.channel.MaxBitrate); err != nil {
 		return err
 	}
 	buffer := standbyBuffer{segments: []queuedSegment{first}, dueAt: time.Now().Add(media.TargetDuration)}
@@ -117,7 +117,7 @@ func (s *session) discardOldSegments(buffer *standbyBuffer) error {
 				return errStandbyEnded
 			}
 			s.queueSpace.Release(getQueueWeight(len(segment.Data)))
-			if err := s.service.checkLimits(len(segment.Data), segment.Info); err != nil {
+			if err := s.service.checkLimits(len(segment.Data), segment.Info, s.channel.MaxBitrate); err != nil {
 				return err
 			}
 			buffer.addSegment(segment)

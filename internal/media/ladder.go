@@ -21,11 +21,11 @@ var renditionNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,31}$`)
 // Rendition is one configured step of the ladder. Its size and frame rate are upper bounds,
 // apart from the rounding to even sides and the tolerances of Ladder.fit.
 type Rendition struct {
-	Name      string  `json:"name"       yaml:"name"`
-	Width     int     `json:"width"      yaml:"width"`
-	Height    int     `json:"height"     yaml:"height"`
-	FrameRate float64 `json:"frame_rate" yaml:"frame_rate"`
-	Bitrate   int     `json:"bitrate"    yaml:"bitrate"` // Video bits per second.
+	Name      string  `json:"name" yaml:"name"`
+	Width     int     `json:"width,omitempty" yaml:"width"`
+	Height    int     `json:"height,omitempty" yaml:"height"`
+	FrameRate float64 `json:"frame_rate,omitempty" yaml:"frame_rate"`
+	Bitrate   int     `json:"bitrate,omitempty" yaml:"bitrate"` // Video bits per second.
 }
 
 // Ladder lists the transcoded renditions, lowest first. Other packages identify a rendition by its index.

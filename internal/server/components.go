@@ -91,7 +91,7 @@ func (s *server) buildMetadata() (err error) {
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
-		IsStoreFull: s.metadata.IsFull, HasArchive: s.config.Archive.URL != "", ValidateSettings: s.validateSettings, Format: &s.format,
+		DefaultLadder: s.config.Ladder, IsStoreFull: s.metadata.IsFull, HasArchive: s.config.Archive.URL != "", ValidateSettings: s.validateSettings, Format: &s.format,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)
@@ -174,7 +174,7 @@ func (s *server) buildShards() (err error) {
 			Ladder: s.config.Ladder, GetReconnectWindow: func() time.Duration { return s.getSettings().ReconnectWindow },
 			ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
 		},
-		Store: s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
+		Store: s.metadata, Membership: s.membership, Registry: s.registry, GetLadder: s.registry.GetLadder, Dispatcher: s.dispatcher, Admission: s.admission,
 		OnRecord: s.outcomes.AddRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

@@ -92,6 +92,7 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
 	router.HandleFunc("POST /v1/seed", s.admin.NewSeedHandler(s.secrets.ClusterSecret))
+	router.HandleFunc("GET /v1/channels/{channel}/thumbnail", s.admin.RequireAdmin(s.origin.ServeOperatorThumbnail))
 	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))
 	router.HandleFunc("GET /v1/status/history", s.requireOperator(s.serveHistory))
 	router.HandleFunc("GET /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))

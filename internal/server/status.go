@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/archive"
-	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
@@ -61,13 +60,14 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	view, _ := s.membership.GetView()
 	load := s.controller.GetStatus()
 	shardCount := s.shards.CountShards() // It only grows, so a later list lacks none of these.
-	servers, reports := s.collectServerStatuses(ctx, view)
+	ladders := s.mergeLadders()
+	servers, reports := s.collectServerStatuses(ctx, view, ladders)
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: shardCount, Channels: s.registry.CountChannels(),
 		Metadata: s.describeMetadata(), IsStarting: !s.isStarted.Load(), LoadAgeSeconds: load.AgeSeconds,
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
-		Servers: servers, Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
+		Servers: servers, Renditions: s.convertOutcomes(ladders, shard.Statistics{}), Pools: []admin.PoolStatus{},
 	}
 	status.SettingConflicts = findSettingConflicts(servers, reports)
 	s.recordSettingConflicts(status.SettingConflicts)
@@ -81,8 +81,8 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		HasEconomy: s.getEfforts().HasEconomy,
 		Bottleneck: string(load.Bottleneck),
 	}
-	if rendition := load.Line.FindRendition(s.config.Ladder); rendition > 0 {
-		status.CutLine.Rendition, status.CutLine.ShedShare = s.config.Ladder.GetName(rendition), load.ShedShare
+	if rendition := load.Line.FindRendition(ladders.steps); rendition > 0 {
+		status.CutLine.Rendition, status.CutLine.ShedShare = ladders.steps.GetName(rendition), load.ShedShare
 	}
 	status.CutLine.Description = status.DescribeCutLine()
 	for _, pool := range s.registry.GetPools() {
@@ -105,24 +105,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	return status
 }
 
-// convertOutcomes returns one element for each rendition of this server's ladder.
-func (s *server) convertOutcomes(outcomes []shard.Outcomes) []admin.RenditionStatus {
-	renditions := make([]admin.RenditionStatus, len(s.config.Ladder))
-	for index := range renditions {
-		var counts shard.Outcomes
-		if index < len(outcomes) {
-			counts = outcomes[index]
-		}
-		renditions[index] = admin.RenditionStatus{
-			Name: s.config.Ladder[index].Name, Published: int64(counts[timeline.NoGap]), Shed: int64(counts[timeline.GapShed]),
-			Missed: int64(counts[timeline.GapDeadline]), InputErrors: int64(counts[timeline.GapInput]),
-			NotApplicable: int64(counts[timeline.GapNotApplicable]),
-		}
-	}
-	return renditions
-}
-
-func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) ([]admin.ServerStatus, []serverReport) {
+func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View, ladders mergedLadders) ([]admin.ServerStatus, []serverReport) {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	statuses := make([]admin.ServerStatus, len(view.Servers))
@@ -146,7 +129,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 				return
 			}
 			reports[index], status.ExpiringCertificates = report, report.Certificates
-			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
+			status.Renditions, status.DiskFailing = s.convertOutcomes(ladders, report.Shards), report.DiskFailing
 			status.FailedShards, status.DiskFull, status.Unresponsive = report.FailedShards, report.DiskFull, report.Unresponsive
 			status.Bottleneck, status.Archive = report.Bottleneck, report.Archive
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated

@@ -84,6 +84,8 @@ type Options struct {
 	Registry   Registry
 	Dispatcher Dispatcher
 	Admission  *admission.Controller // If nil, every broadcast is admitted.
+	// GetLadder returns a named ladder from the registry's mirror, or nil. It is called only for a channel that names one.
+	GetLadder func(name string) *media.NamedLadder
 	// OnRecord, if set, receives each record that this server has committed. It must not block.
 	OnRecord func(record *timeline.Record, confirmedAt time.Duration)
 	// Now reads the monotonic clock that Membership and Dispatcher use.

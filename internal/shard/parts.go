@@ -46,7 +46,8 @@ func (m *Manager) AcceptPartResults(results []job.PartResult) (receipt job.PartR
 // PartQuery selects a part.
 type PartQuery struct {
 	Channel   channel.ID
-	Rendition int // A ladder index or timeline.SourceIndex.
+	Rendition int // As in Query, with Name.
+	Name      string
 	Window    timeline.WindowID
 	timeline.PartPosition
 }
@@ -55,6 +56,7 @@ type PartQuery struct {
 func (q *PartQuery) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &q.Channel)
 	wire.Int(c, &q.Rendition)
+	wire.Bytes(c, &q.Name)
 	wire.Int(c, &q.Window)
 	wire.Int(c, &q.Sequence)
 	wire.Int(c, &q.Index)
@@ -66,7 +68,7 @@ func (m *Manager) FindPart(ctx context.Context, query PartQuery) (timeline.Piece
 	if query.Rendition < timeline.SourceIndex || query.Rendition >= len(m.options.Settings.Ladder) {
 		return timeline.Piece{}, fmt.Errorf("query %+v is out of range", query)
 	}
-	piece, err := waitForPart(ctx, query, m.lockShard)
+	piece, err := m.waitForPart(ctx, query, m.lockShard)
 	if !errors.Is(err, timeline.ErrPartNotFound) {
 		return piece, err
 	}
@@ -74,16 +76,16 @@ func (m *Manager) FindPart(ctx context.Context, query PartQuery) (timeline.Piece
 	if err != nil {
 		return piece, err
 	}
-	return waitForPart(ctx, query, confirmation.lockShard)
+	return m.waitForPart(ctx, query, confirmation.lockShard)
 }
 
-func waitForPart(ctx context.Context, query PartQuery, lockShard func(channel.ID) (*shard, error)) (timeline.Piece, error) {
+func (m *Manager) waitForPart(ctx context.Context, query PartQuery, lockShard func(channel.ID) (*shard, error)) (timeline.Piece, error) {
 	for {
 		s, err := lockShard(query.Channel)
 		if err != nil {
 			return timeline.Piece{}, err
 		}
-		piece, changed, err := s.channels[query.Channel].findPart(query)
+		piece, changed, err := m.findNamedPart(s.channels[query.Channel], query)
 		s.mutex.Unlock()
 		if changed == nil {
 			return piece, err

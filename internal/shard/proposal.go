@@ -46,7 +46,7 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 		if state.log.IsSealing() {
 			settings, _ := m.options.Registry.GetChannel(state.id) // Without it, the channel is about to be deleted.
 			settings.ID = state.id
-			p.records = append(p.records, state.log.ProposeSeal(now, m.newJobSelector(settings, state.log.GetNewestInfo())))
+			p.records = append(p.records, state.log.ProposeSeal(now, m.newJobSelector(settings, state.log.GetLadder(), state.log.GetNewestInfo())))
 		}
 		p.records = state.log.Propose(p.records, now)
 	}
@@ -128,7 +128,10 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		case r.source.Object.Revision < max(s.head.floor, r.channel.BanEndRevision):
 			r.err = timeline.ErrStaleObject
 		default:
-			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, m.newJobSelector(r.channel, r.source.Info))
+			if r.source.NextLadder = nil; r.channel.Ladder != "" && r.source.Index == 0 {
+				r.source.NextLadder = m.options.GetLadder(r.channel.Ladder)
+			}
+			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, m.newJobSelector(r.channel, state.log.SelectLadder(r.source).Video, r.source.Info))
 			if hasRecord[state.id] = errors.Is(r.err, timeline.ErrSealing); hasRecord[state.id] {
 				return false
 			}
@@ -142,9 +145,9 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 	return created
 }
 
-func (m *Manager) newJobSelector(settings channel.Channel, info media.SegmentInfo) timeline.SelectFunc {
+func (m *Manager) newJobSelector(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo) timeline.SelectFunc {
 	return func(outputs []media.Output, isStreamed bool) job.Selection {
-		return m.options.Dispatcher.SelectJobs(settings, m.options.Settings.Ladder, info, outputs, isStreamed)
+		return m.options.Dispatcher.SelectJobs(settings, ladder, info, outputs, isStreamed)
 	}
 }
 

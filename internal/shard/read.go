@@ -35,8 +35,10 @@ var errConfirmedByCommit = errors.New("a commit has confirmed the epoch")
 // Query selects a playlist.
 type Query struct {
 	Channel   channel.ID
-	Rendition int // A ladder index, timeline.SourceIndex or timeline.MultivariantIndex.
-	View      timeline.View
+	Rendition int // An index into the configured ladder, timeline.SourceIndex or timeline.MultivariantIndex.
+	// Name replaces Rendition for a name that only a named ladder has. It is sent from format version 4.
+	Name string
+	View timeline.View
 	// Window is 0 for the newest one. It is sent from format version 4, as is BanEndRevision.
 	Window timeline.WindowID
 	// BanEndRevision is that of the channel. The owner may not know it yet.
@@ -54,6 +56,7 @@ func (q *Query) CodeFields(c *wire.Codec) {
 		wire.Int(c, &q.Window)
 		wire.Int(c, &q.BanEndRevision)
 		wire.Int(c, &q.MinPartCount)
+		wire.Bytes(c, &q.Name)
 	}
 }
 
@@ -199,7 +202,7 @@ func (m *Manager) waitForPlaylist(
 		if err != nil {
 			return nil, nil, err
 		}
-		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence, m.options.Now())
+		text, changed, err := m.readRendition(s.channels[query.Channel], query, minSequence, m.options.Now())
 		s.mutex.Unlock()
 		if changed == nil {
 			return text, s, err

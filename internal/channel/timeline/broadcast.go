@@ -44,6 +44,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	case c.hasEndTag() && (source.NeedsPreroll || isCurrent && !source.Info.IsDecodingStart()):
 		c.refusedIndex = max(c.refusedIndex, source.Index)
 		return Receipt{}, nil, ErrPrerollExpired
+	case c.waitsForEndTag(&source):
+		return Receipt{}, nil, ErrSealing
 	}
 	if isRetry, err := c.checkParts(&source); isRetry || err != nil {
 		return Receipt{Sequence: c.GetNextSequence(), IsDuplicate: isRetry && source.Object.Key != c.open.Object.Key, AcceptsParts: true}, nil, err
@@ -82,22 +84,22 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	if startsWindow {
 		records = append(records, c.proposeWindow(&source)...)
 	}
-	return receipt, append(records, c.newSourceRecord(record, now, selectJobs)), nil
+	return receipt, append(records, c.newSourceRecord(record, c.SelectLadder(&source).Video, now, selectJobs)), nil
 }
 
 // newSourceRecord adds the jobs and the deadline to the next segment.
-func (c *Channel) newSourceRecord(record *sourceRecord, now time.Duration, selectJobs SelectFunc) Record {
+func (c *Channel) newSourceRecord(record *sourceRecord, ladder media.Ladder, now time.Duration, selectJobs SelectFunc) Record {
 	if record.resultTimeout = c.computeResultTimeout(&record.Source, now); c.open != nil && c.open.variants != nil { // Its jobs are running.
 		record.variants, record.outputCount, record.selectedCount = new(variantParts), c.open.outputCount, c.open.selectedCount
 		record.effort, record.isProtected = c.open.effort, c.open.isProtected
 	} else {
-		c.selectOutputs(record, selectJobs)
+		c.selectOutputs(record, ladder, selectJobs)
 	}
 	return Record{Kind: KindSource, Channel: c.id, Sequence: c.GetNextSequence(), source: record}
 }
 
-func (c *Channel) selectOutputs(record *sourceRecord, selectJobs SelectFunc) {
-	if outputs := c.fitLadder(record.Broadcast, &record.Info); len(outputs) > 0 {
+func (c *Channel) selectOutputs(record *sourceRecord, ladder media.Ladder, selectJobs SelectFunc) {
+	if outputs := c.fitLadder(ladder, &record.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs, record.variants != nil)
 		if selection.NeedsWholeSegments {
 			record.variants = nil
@@ -151,11 +153,11 @@ func (c *Channel) computeDate(source *Source) int64 {
 
 // fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
 // segments, so a rendition of the source's own size stands in for it.
-func (c *Channel) fitLadder(broadcast string, info *media.SegmentInfo) []media.Output {
+func (c *Channel) fitLadder(ladder media.Ladder, info *media.SegmentInfo) []media.Output {
 	if info.Dependent || info.EndsInGOP || c.hasDependentSegment() {
-		return c.getLadder(broadcast).FitUpToSource(info.Format)
+		return ladder.FitUpToSource(info.Format)
 	}
-	return c.getLadder(broadcast).Fit(info.Format)
+	return ladder.Fit(info.Format)
 }
 
 func (c *Channel) findReceipt(source *Source) (Receipt, error) {

@@ -31,7 +31,7 @@ const (
 
 // Settings are shared by all channels.
 type Settings struct {
-	Ladder media.Ladder
+	Ladder media.Ladder // The configured one.
 	// GetReconnectWindow returns how long a silent broadcast stays live.
 	GetReconnectWindow func() time.Duration
 	// ListFailureInstants, if set, returns when servers have failed.
@@ -67,8 +67,9 @@ type Channel struct {
 	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
 	endedRevision int64
 	windowID      WindowID
-	firstPreroll  []object.Ref // The result of listFallbackPreroll for segments[0].
-	endedWindows  []*Channel   // Oldest first; see ended.go.
+	ladder        media.NamedLadder // Zero if windowID is; see ladder.go.
+	firstPreroll  []object.Ref      // The result of listFallbackPreroll for segments[0].
+	endedWindows  []*Channel        // Oldest first; see ended.go.
 
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
@@ -162,8 +163,8 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 		c.sessions.codeFields(codec)
 		codeOptional(codec, &c.open, (*openSegment).codeFields)
 	}
-	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
-		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))
+	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.GetLadder()) {
+		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.GetLadder()))
 	}
 }
 

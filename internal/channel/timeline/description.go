@@ -25,6 +25,8 @@ type Description struct {
 	NewestEpoch int64 `json:"first_revision,omitempty"`
 	// StandbyCount is the number of streams that have a first segment and wait for their turn.
 	StandbyCount int `json:"standby_count,omitempty"`
+	// Ladder is that of the window.
+	Ladder *media.NamedLadder `json:"ladder,omitempty"`
 	// CanNameParts is the result of that method.
 	CanNameParts bool `json:"can_name_parts,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
@@ -58,7 +60,7 @@ func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(new(c.GetNewestInfo())), c.GetNewestInfo().Format
 	description.EarlierFormats, description.NewestEpoch = map[int64]media.Format{}, c.GetNewestEpoch()
-	description.CanNameParts = c.CanNameParts()
+	description.CanNameParts, description.Ladder = c.CanNameParts(), new(*c.GetNamedLadder())
 	for _, standby := range c.sessions.standbys {
 		if standby.claim.exists && standby.activity != ActivityClosed && description.Live {
 			description.StandbyCount++
@@ -74,14 +76,14 @@ func (c *Channel) Describe() Description {
 		}
 		entries := make([]EntryDescription, len(s.entries))
 		for rendition, e := range s.entries {
-			d := EntryDescription{Name: c.settings.Ladder.GetName(rendition), State: "pending"}
+			d := EntryDescription{Name: c.GetLadder().GetName(rendition), State: "pending"}
 			switch {
 			case rendition >= s.outputCount:
 				d.State, d.Fallback = "not_applicable", media.SourceName
 			case e.state == committed && e.gap == NoGap:
 				d.State, d.Pool, d.Worker = "published", e.pool, e.worker
 			case e.state == committed:
-				d.State, d.Reason, d.Fallback = "gap", e.gap.String(), c.settings.Ladder.GetName(e.fallback)
+				d.State, d.Reason, d.Fallback = "gap", e.gap.String(), c.GetLadder().GetName(e.fallback)
 			}
 			entries[rendition] = d
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -37,22 +38,24 @@ func (c *Channel) proposeWindow(first *Source) []Record {
 	switch {
 	case c.settings.Format.GetVersion() >= 4:
 		// The revision also exceeds the IDs of a deleted channel with the same name.
-		return []Record{{Kind: KindOpenWindow, Channel: c.id, Sequence: max(first.Object.Revision, int64(c.windowID)+1)}}
+		return []Record{{Kind: KindOpenWindow, Channel: c.id, Sequence: max(first.Object.Revision, int64(c.windowID)+1), ladder: new(*c.SelectLadder(first))}}
 	case c.IsOffline():
 		return nil
 	}
 	return []Record{{Kind: KindTrim, Channel: c.id, Sequence: c.GetNextSequence()}}
 }
 
-func (c *Channel) applyOpenWindow(id WindowID) {
+func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 	if !c.IsOffline() && c.windowID != 0 {
 		ended := NewChannel(c.settings, c.id)
 		ended.windowID, ended.segments, ended.firstPreroll, ended.activeAt = c.windowID, slices.Clone(c.segments), c.firstPreroll, c.activeAt
 		ended.firstSequence, ended.discontinuitySequence, ended.nextDueSequence = c.firstSequence, c.discontinuitySequence, c.GetNextSequence()
+		ended.setLadder(c.ladder)
 		c.endedWindows = append(c.endedWindows, ended)
 	}
 	c.applyTrim(c.GetNextSequence())
 	c.windowID = id
+	c.setLadder(ladder)
 }
 
 // proposeWindowDrops removes the ended windows whose time has passed. After an outage or a takeover, viewers get reloadGrace.
@@ -72,6 +75,9 @@ func (c *Channel) applyDropWindow(id WindowID) {
 // codeWindows is the part of CodeFields that format version 4 has added for windows.
 func (c *Channel) codeWindows(codec *wire.Codec) {
 	wire.Int(codec, &c.windowID)
+	if codeJSON(codec, &c.ladder); codec.IsDecoding() && c.ladder.Video != nil {
+		c.setLadder(c.ladder)
+	}
 	wire.Slice(codec, &c.firstPreroll, (*object.Ref).CodeFields)
 	wire.Slice(codec, &c.endedWindows, func(ended **Channel, codec *wire.Codec) {
 		if codec.IsDecoding() {

@@ -73,7 +73,7 @@ func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
 
 // listSelectedOutputs returns the outputs of the renditions that have a job, lowest first.
 func (c *Channel) listSelectedOutputs(s *sourceRecord) []media.Output {
-	outputs := c.getLadder(s.Broadcast).FitUpToSource(s.Info.Format)
+	outputs := c.GetLadder().FitUpToSource(s.Info.Format)
 	outputs = outputs[:min(s.selectedCount, len(outputs))]
 	for rendition, output := range outputs {
 		outputs[rendition] = c.limitBitrate(output, &s.Info)

@@ -3,7 +3,6 @@ package timeline
 import (
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -24,9 +23,6 @@ func (c *Channel) GetListingVersion() uint64 { return c.listingVersion }
 
 // GetDiscontinuitySequence returns the number of discontinuities that have left the window.
 func (c *Channel) GetDiscontinuitySequence() int64 { return c.discontinuitySequence }
-
-// GetLadder returns the cluster's renditions, lowest first.
-func (c *Channel) GetLadder() media.Ladder { return c.settings.Ladder }
 
 // GetListedEntry returns the entry of a rendition, or of SourceIndex. sequence must be within its Position.
 func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {

@@ -243,7 +243,7 @@ func (r *renditionParts) summarize(source *sourceRecord, rendition int) decision
 func (c *Channel) applyVariantPart(record *Record) error {
 	source := c.findSourceRecord(record.Sequence)
 	isValid := source != nil && source.variants != nil && record.partIndex == source.variants.getCount() &&
-		record.partIndex < len(source.Parts) && len(record.partDecisions) == len(c.settings.Ladder)
+		record.partIndex < len(source.Parts) && len(record.partDecisions) == len(c.GetLadder())
 	for rendition, d := range record.partDecisions {
 		isValid = isValid && d.supplier >= SourceIndex && d.supplier < len(record.partDecisions) &&
 			(d.supplier == SourceIndex || record.partDecisions[d.supplier].supplier == d.supplier) &&

@@ -25,7 +25,7 @@ var (
 	// ErrPartRefused refuses an open source. The segment may still be saved once it is complete.
 	ErrPartRefused = errors.New("segment can be saved only when it is complete")
 	// ErrSealing makes the caller of ProposeSource repeat the call after the next commit.
-	ErrSealing = errors.New("previous broadcast's open segment must be sealed first")
+	ErrSealing = errors.New("previous broadcast's last segments must be completed first")
 )
 
 // openSegment is the committed part of the next segment.
@@ -140,7 +140,7 @@ func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
 func (c *Channel) newPartRecord(source *sourceRecord, selectJobs SelectFunc) Record {
 	part := &partRecord{first: source}
 	if c.open == nil && source.variants != nil {
-		c.selectOutputs(source, selectJobs)
+		c.selectOutputs(source, c.GetLadder(), selectJobs)
 	} else if c.open != nil {
 		part = &partRecord{object: source.Object, frameCount: source.Info.FrameCount, videoSize: source.Info.VideoSize, addedParts: source.Parts[len(c.open.Parts):]}
 	}
@@ -173,7 +173,7 @@ func (c *Channel) applyVariants(next *sourceRecord, commit Commit) {
 	case c.open != nil:
 		next.variants = c.open.variants
 	default:
-		next.variants = &variantParts{renditions: make([]renditionParts, len(c.settings.Ladder))}
+		next.variants = &variantParts{renditions: make([]renditionParts, len(c.GetLadder()))}
 	}
 	next.variants.addDeadlines(next.Parts, commit.ConfirmedAt)
 }
@@ -185,7 +185,7 @@ func (c *Channel) IsSealing() bool { return c.isSealing && !c.hasRequestRecord &
 func (c *Channel) ProposeSeal(now time.Duration, selectJobs SelectFunc) Record {
 	record := c.open.sourceRecord
 	c.hasRequestRecord, c.wakeAt = true, 0
-	return c.newSourceRecord(&record, now, selectJobs)
+	return c.newSourceRecord(&record, c.GetLadder(), now, selectJobs)
 }
 
 // GetNewestInfo describes the open segment, or else the newest complete one.

@@ -48,6 +48,8 @@ type Record struct {
 	source        *sourceRecord
 	decision      *decision
 	session       *Session
+	ladder        *media.NamedLadder // For KindOpenWindow.
+	appliedLadder media.Ladder       // Not stored.
 	part          *partRecord
 	partIndex     int
 	partDecisions []partDecision // By ladder index.
@@ -106,7 +108,9 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 			r.session = new(Session)
 		}
 		r.session.codeFields(codec)
-	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindOpenWindow, KindDropWindow, KindWithdraw:
+	case KindOpenWindow:
+		codeJSON(codec, &r.ladder)
+	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindDropWindow, KindWithdraw:
 	default:
 		codec.Fail("record kind %d is unknown", r.Kind)
 	}
@@ -176,6 +180,7 @@ type Commit struct {
 // Apply makes a committed record visible. It fails only if the record does not continue the
 // channel's log, which means that the log is corrupt. After a KindSource record, GetJobs returns new jobs.
 func (c *Channel) Apply(record *Record, commit Commit) error {
+	record.appliedLadder = c.GetLadder()
 	switch record.Kind {
 	case KindSource:
 		if record.Sequence != c.GetNextSequence() {
@@ -191,7 +196,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 			return err
 		}
 	case KindEntry:
-		if record.Rendition < 0 || record.Rendition >= len(c.settings.Ladder) || c.findSegment(record.Sequence) == nil ||
+		if record.Rendition < 0 || record.Rendition >= len(c.GetLadder()) || c.findSegment(record.Sequence) == nil ||
 			record.Sequence != c.firstSequence+int64(c.countCommittedEntries(record.Rendition)) {
 			return fmt.Errorf("entry %s is not the next one of its playlist", record.GetJobID())
 		}
@@ -203,7 +208,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 	case KindTrim:
 		c.applyTrim(record.Sequence)
 	case KindOpenWindow:
-		c.applyOpenWindow(WindowID(record.Sequence))
+		c.applyOpenWindow(WindowID(record.Sequence), *record.ladder)
 	case KindDropWindow:
 		c.applyDropWindow(WindowID(record.Sequence))
 	case KindWithdraw:
@@ -274,7 +279,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 
 	s := &segment{
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
-		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
+		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.GetLadder())),
 	}
 	if c.isSealing && c.open.savedAt != 0 {
 		s.sealDelay = s.savedAt - c.open.savedAt

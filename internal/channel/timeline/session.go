@@ -2,13 +2,11 @@ package timeline
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -35,9 +33,7 @@ type Session struct {
 	IsStream bool  `json:"stream,omitempty"`
 	// Server is the ID of the server that receives a stream.
 	Server uint32 `json:"server,omitempty"`
-	// Ladder applies to the whole broadcast, whatever a later owner has configured.
-	Ladder media.Ladder `json:"ladder,omitempty"`
-	// LatencyMode also applies to the whole broadcast. The zero value is channel.LatencyStandard.
+	// LatencyMode applies to the whole broadcast. The zero value is channel.LatencyStandard.
 	LatencyMode channel.LatencyMode `json:"latency_mode,omitempty"`
 }
 
@@ -61,8 +57,6 @@ type sessions struct {
 	// incumbent is the session of Channel.broadcast. It is zero if that began below SessionVersion.
 	incumbent session
 	standbys  []session // By ascending Epoch.
-	// previousLadder is that of the previous incumbent, whose jobs may still be open.
-	previousLadder media.Ladder
 	// announcedBroadcast is the name in EventStarted. It is empty after a snapshot below SessionVersion.
 	announcedBroadcast string
 	// claimant is the latest publisher that has claimed the channel without a session.
@@ -71,22 +65,9 @@ type sessions struct {
 
 func (s *Session) codeFields(codec *wire.Codec) { codeJSON(codec, s) }
 
-func codeJSON(codec *wire.Codec, value any) {
-	var text []byte
-	if !codec.IsDecoding() {
-		text, _ = json.Marshal(value) // A validated ladder has only finite numbers.
-	}
-	if wire.Bytes(codec, &text); codec.IsDecoding() {
-		if err := json.Unmarshal(text, value); err != nil {
-			codec.Fail("session: %v", err)
-		}
-	}
-}
-
 func (s *sessions) codeFields(codec *wire.Codec) {
 	s.incumbent.codeFields(codec)
 	wire.Slice(codec, &s.standbys, (*session).codeFields)
-	codeJSON(codec, &s.previousLadder)
 	wire.Bytes(codec, &s.announcedBroadcast)
 }
 
@@ -121,22 +102,6 @@ func (c *Channel) GetNewestEpoch() int64 {
 // GetAnnouncedBroadcast returns the name that EventStarted had, and so the one for EventEnded.
 func (c *Channel) GetAnnouncedBroadcast() string {
 	return cmp.Or(c.sessions.announcedBroadcast, c.broadcast.name)
-}
-
-// getLadder returns the ladder of the named broadcast, which may be about to start.
-func (c *Channel) getLadder(broadcast string) media.Ladder {
-	ladder := c.sessions.previousLadder
-	if standby := c.findStandby(broadcast); standby != nil {
-		ladder = standby.Ladder
-	} else if broadcast == c.broadcast.name {
-		ladder = c.sessions.incumbent.Ladder
-	} else if !c.isClosed(broadcast) {
-		ladder = nil
-	}
-	if len(ladder) != len(c.settings.Ladder) {
-		return c.settings.Ladder
-	}
-	return ladder
 }
 
 // ProposeSession opens the session of a stream. GetEpoch is valid once the records are committed; a retry has none.
@@ -174,7 +139,6 @@ func (c *Channel) proposeImplicitSession(source *Source) []Record {
 }
 
 func (c *Channel) newOpenRecord(opened Session) Record {
-	opened.Ladder = c.settings.Ladder
 	return Record{Kind: KindOpenSession, Channel: c.id, session: &opened}
 }
 
@@ -196,9 +160,6 @@ func (c *Channel) applyOpenSession(opened Session, commit Commit) {
 	if opened.IsStream {
 		opened.Epoch = commit.Revision
 	}
-	if slices.Equal(opened.Ladder, c.settings.Ladder) {
-		opened.Ladder = c.settings.Ladder // The channels share one copy.
-	}
 	c.sessions.standbys = append(c.sessions.standbys, session{Session: opened, reportedAt: commit.ConfirmedAt, progressedAt: commit.ConfirmedAt})
 }
 
@@ -210,9 +171,6 @@ func (c *Channel) removeStandby(broadcast string) {
 func (c *Channel) applyIncumbent(source *Source, commit Commit) {
 	if source.Broadcast != c.broadcast.name {
 		c.closeBroadcast()
-		if c.sessions.previousLadder = c.sessions.incumbent.Ladder; c.countCompleteSegments() == len(c.segments) {
-			c.sessions.previousLadder = nil
-		}
 		c.broadcast.name, c.broadcast.epoch, c.sessions.incumbent = source.Broadcast, source.getEpoch(), session{}
 	}
 	if standby := c.findStandby(source.Broadcast); standby != nil {

@@ -61,6 +61,8 @@ type Source struct {
 	BaseChecksum uint64 `json:",omitempty"`
 	// LatencyMode is for the session that index 0 opens if it has none. It is not stored.
 	LatencyMode channel.LatencyMode `json:",omitempty"`
+	// NextLadder is the channel's named ladder, for a window that the source opens. The owner sets it. Nil selects the configured one.
+	NextLadder *media.NamedLadder `json:"-"`
 	// Epoch is that of the broadcast's session if HasSession is set. Otherwise index 0 opens a session with this epoch:
 	// a revision from before the broadcast began, or 0 for Object.Revision. Servers of release 0.3 know the JSON name.
 	Epoch      int64 `json:"ArrivalRevision,omitempty"`

@@ -32,7 +32,7 @@ type Variant struct {
 // ListVariants returns the variants of a view, highest first: every rendition that applies to the newest
 // segment, shed or not. isIndependent reports whether each of their segments starts with a keyframe.
 func (c *Channel) ListVariants(view View) (variants []Variant, isIndependent bool) {
-	outputs := c.fitLadder(c.broadcast.name, &c.broadcast.lastInfo)
+	outputs := c.fitLadder(c.GetLadder(), &c.broadcast.lastInfo)
 	for rendition, output := range slices.Backward(outputs) {
 		variants = append(variants, c.describeRendition(rendition, output))
 	}
@@ -50,11 +50,19 @@ func (c *Channel) ListVariants(view View) (variants []Variant, isIndependent boo
 	return variants, isIndependent
 }
 
+// DescribeAudio returns the audio-only variant, if the ladder has one and the newest segment has audio.
+func (c *Channel) DescribeAudio() (variant Variant, exists bool) {
+	otherBitrate, videoBitrate := c.measureSource()
+	bitrate := max(minOtherBitrate, otherBitrate-videoBitrate*packetHeaderSize/packetPayloadSize)
+	name, info := c.GetAudioName(), &c.broadcast.lastInfo
+	return Variant{name, name, media.Format{AudioCodec: info.AudioCodec}, bitrate * 5 / 4, bitrate}, name != "" && info.AudioCodec != "" && !info.Opaque
+}
+
 func (c *Channel) describeRendition(rendition int, output media.Output) Variant {
 	info := &c.broadcast.lastInfo
 	v := Variant{
-		Label:     c.getLadder(c.broadcast.name)[rendition].FormatLabel(output, info.Format),
-		Name:      c.settings.Ladder[rendition].Name,
+		Label:     c.GetLadder()[rendition].FormatLabel(output, info.Format),
+		Name:      c.GetLadder()[rendition].Name,
 		Format:    media.Format{Width: output.Width, Height: output.Height, FrameRate: output.GetFrameRate(info.FrameRate), Transfer: info.Transfer},
 		Bandwidth: c.broadcast.peakBitrates[rendition+1], AverageBandwidth: output.Bitrate,
 	}

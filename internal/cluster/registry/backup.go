@@ -25,6 +25,7 @@ type Backup struct {
 	// The remaining fields need format version 4.
 	SigningKeys []SigningKey `json:"signing_keys,omitempty"`
 	Settings    Settings     `json:"settings,omitempty"`
+	Ladders     []Ladder     `json:"ladders,omitempty"`
 }
 
 // ConflictPolicy decides about a channel or pool that exists with other settings than in the backup.
@@ -59,6 +60,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 		backup := Backup{
 			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
 			Pools: r.GetPools(), Tokens: r.mirror.listTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
+			Ladders: r.mirror.ladders.listValues(),
 		}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
@@ -131,6 +133,11 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		return RestoreResult{}, err
 	}
 	steps = append(steps, settingsSteps...)
+	ladderSteps, err := r.planLadderRestore(backup.Ladders)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	steps = append(steps, ladderSteps...)
 	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {

@@ -95,6 +95,7 @@ type mirror struct {
 	seeding      table[seedState]  // Only operatorSeedName.
 	settings     collection[Settings]
 	signingKeys  table[signingKeyRecord]
+	ladders      collection[Ladder]
 	pools        table[poolRecord]
 	drains       table[Drains]
 	logger       *slog.Logger
@@ -113,6 +114,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
 	m.settings.prefix, m.settings.kind = settingsPrefix+"overrides/", "settings"
+	m.ladders.prefix, m.ladders.kind = settingsPrefix+"ladders/", "ladder"
 	m.signingKeys.prefix, m.signingKeys.complete = settingsPrefix+"signing-keys/", decodeSigningKey
 	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
 	m.revocations.prefix, m.revocations.onChange = settingsPrefix+"revocations/", func(_, _ *Revocation) { broadcastSignal(&m.accessChanged) }
@@ -137,7 +139,8 @@ func (m *mirror) indexChannel(previous, current *channelRecord) {
 func (m *mirror) apply(change kv.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.marks.apply(change, m.logger) // Before the channels that attach them.
+	m.ladders.apply(change, m.logger) // Before the channels that name them.
+	m.marks.apply(change, m.logger)   // Before the channels that attach them.
 	m.channels.apply(change, m.logger)
 	m.viewerPages.apply(change, m.logger)
 	m.keyOwners.apply(change, m.logger)

@@ -21,6 +21,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -55,6 +56,8 @@ type Options struct {
 	ClusterSecret string
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
+	// DefaultLadder is the configured one. Nil selects media.NewDefaultLadder.
+	DefaultLadder media.Ladder
 	// Format is the cluster's format version.
 	Format *wire.Format
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
@@ -88,6 +91,9 @@ func New(options Options) (*Registry, error) {
 	}
 	if err := options.Seed.validate(); err != nil {
 		return nil, err
+	}
+	if options.DefaultLadder == nil {
+		options.DefaultLadder = media.NewDefaultLadder()
 	}
 	r := &Registry{
 		options:    options,

@@ -25,6 +25,10 @@ func RenderMultivariant(c *timeline.Channel, view timeline.View) []byte {
 		start := variants[len(variants)-1]
 		start.Bandwidth, start.AverageBandwidth = 1, 1
 		text = appendVariant(text, start, FormatFileName(c.GetWindowID(), timeline.ViewStart))
+	} else if audio, exists := c.DescribeAudio(); exists {
+		// Without RESOLUTION and a video codec, players do not take it for the lowest picture. Chromium's own would start on it.
+		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=\"%s\",AVERAGE-BANDWIDTH=%d\n%s/%s\n",
+			audio.Bandwidth, audio.Format.AudioCodec, audio.AverageBandwidth, audio.Name, FormatFileName(c.GetWindowID(), view))
 	}
 	return text
 }

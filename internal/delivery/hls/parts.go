@@ -50,18 +50,28 @@ func appendRenditionReports(text []byte, p timeline.PartPlaylist, view timeline.
 	}
 	for rendition := timeline.SourceIndex; rendition < len(p.GetLadder()); rendition++ {
 		other := p.GetPartPlaylist(rendition, window)
-		if position := other.GetPosition(); rendition == p.Rendition || position.NextSequence == position.FirstSequence {
+		if position := other.GetPosition(); position.NextSequence == position.FirstSequence {
 			continue
 		}
 		last := other.GetNextPart()
 		if last.Index == 0 {
 			last = timeline.PartPosition{Sequence: last.Sequence - 1, Index: len(other.ListParts(last.Sequence - 1))}
 		}
-		text = fmt.Appendf(text, `#EXT-X-RENDITION-REPORT:URI="../%s/%s",LAST-MSN=%d`, p.GetLadder().GetName(rendition), FormatFileName(window, view), last.Sequence)
-		if last.Index > 0 {
-			text = fmt.Appendf(text, ",LAST-PART=%d", last.Index-1)
+		if rendition != p.Rendition {
+			text = appendRenditionReport(text, p.GetLadder().GetName(rendition), FormatFileName(window, view), last)
 		}
-		text = append(text, '\n')
+		if rendition == timeline.SourceIndex && p.GetAudioName() != "" {
+			text = appendRenditionReport(text, p.GetAudioName(), FormatFileName(window, view), last)
+		}
 	}
 	return text
+}
+
+// appendRenditionReport takes the number of the last segment's parts as end.Index.
+func appendRenditionReport(text []byte, name, fileName string, end timeline.PartPosition) []byte {
+	text = fmt.Appendf(text, `#EXT-X-RENDITION-REPORT:URI="../%s/%s",LAST-MSN=%d`, name, fileName, end.Sequence)
+	if end.Index > 0 {
+		text = fmt.Appendf(text, ",LAST-PART=%d", end.Index-1)
+	}
+	return append(text, '\n')
 }

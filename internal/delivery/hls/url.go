@@ -12,7 +12,7 @@ import (
 )
 
 // The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8, RENDITION/bWINDOW-SEQUENCE.PART.ts and
-// segments/[idr.]OBJECT[~OBJECT...].ts.
+// segments/[idr.]OBJECT[~OBJECT...].ts; see also AudioPrefix.
 // Every URI in a playlist is relative, and no rendition's name has a tilde. journal/url-scheme.md shows where
 // playback tokens and holders go.
 const (

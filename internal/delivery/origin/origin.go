@@ -221,7 +221,8 @@ func (o *Origin) writeError(w http.ResponseWriter, err error) {
 	case errors.Is(err, shard.ErrOffline):
 		w.Header()["Cache-Control"] = shortLivedRule
 		status = http.StatusNotFound
-	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, shard.ErrWindowExpired), errors.Is(err, timeline.ErrPartNotFound):
+	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, shard.ErrWindowExpired), errors.Is(err, timeline.ErrPartNotFound),
+		errors.Is(err, shard.ErrUnknownRendition):
 		status = http.StatusNotFound
 	case errors.Is(err, playbacktoken.ErrRefused):
 		status = http.StatusForbidden

@@ -54,6 +54,8 @@ func (b *backend) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, er
 		return nil, shard.ErrOffline
 	case query.Window == 16:
 		return nil, shard.ErrWindowExpired
+	case query.Name != "":
+		return nil, shard.ErrUnknownRendition
 	case query.Rendition == 3:
 		return nil, nil
 	}

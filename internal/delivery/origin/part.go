@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -19,17 +20,18 @@ import (
 // servePart asks the owner where a part is stored, since its URL precedes its bytes.
 func (o *Origin) servePart(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
 	name := r.PathValue("playlist")
-	rendition, err := o.parseRendition(r)
-	window, position, isValid := hls.ParsePartName(name)
+	rendition, renditionName, err := o.parseRendition(r)
+	partName, isAudio := strings.CutPrefix(name, hls.AudioPrefix)
+	window, position, isValid := hls.ParsePartName(partName)
 	switch {
 	case err != nil:
 		return err
-	case !isValid:
+	case !isValid || isAudio && rendition != timeline.SourceIndex:
 		return fmt.Errorf("%w: part %.64q, expected a URI from a playlist", errNotFound, name)
 	case o.options.Format.GetVersion() < 4:
 		return fmt.Errorf("part %q needs format version 4, which this server does not write yet", name)
 	}
-	piece, err := o.options.Playlists.FindPart(r.Context(), shard.PartQuery{Channel: target.ID, Rendition: rendition, Window: window, PartPosition: position})
+	piece, err := o.options.Playlists.FindPart(r.Context(), shard.PartQuery{Channel: target.ID, Rendition: rendition, Name: renditionName, Window: window, PartPosition: position})
 	// The channel may have been banned or deleted during the wait. A window's ID is the revision of its first object.
 	if current, lookupErr := o.findChannel(r); lookupErr != nil {
 		return lookupErr
@@ -42,7 +44,7 @@ func (o *Origin) servePart(w http.ResponseWriter, r *http.Request, target channe
 	if err != nil {
 		return err
 	}
-	return o.sendMedia(w, r, mediaResponse{refs: []object.Ref{piece.Object}, pieces: []timeline.Piece{piece}, isPart: true, tag: name})
+	return o.sendMedia(w, r, mediaResponse{refs: []object.Ref{piece.Object}, pieces: []timeline.Piece{piece}, isPart: true, isAudio: isAudio, tag: name})
 }
 
 // findChunk narrows a piece to the one chunk that holds it, so that no segment is joined for a part.

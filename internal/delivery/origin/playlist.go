@@ -96,20 +96,23 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 	return text, err
 }
 
-// parseRendition returns a ladder index or timeline.SourceIndex.
-func (o *Origin) parseRendition(r *http.Request) (int, error) {
-	name := r.PathValue("rendition")
-	if name == media.SourceName {
-		return timeline.SourceIndex, nil
-	} else if index := o.options.Ladder.FindIndex(name); index >= 0 {
-		return index, nil
+// parseRendition returns the Rendition and Name of a shard.Query.
+func (o *Origin) parseRendition(r *http.Request) (index int, name string, err error) {
+	name = r.PathValue("rendition")
+	switch index = o.options.Ladder.FindIndex(name); {
+	case name == media.SourceName:
+		return timeline.SourceIndex, "", nil
+	case index >= 0:
+		return index, "", nil
+	case media.IsRenditionName(name) && o.options.Format.GetVersion() >= 4:
+		return 0, name, nil
 	}
-	return 0, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
+	return 0, "", fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
 }
 
 func (o *Origin) parseQuery(r *http.Request, target channel.Channel) (shard.Query, error) {
-	rendition, err := o.parseRendition(r)
-	query := shard.Query{Channel: target.ID, Rendition: rendition, BanEndRevision: target.BanEndRevision}
+	rendition, renditionName, err := o.parseRendition(r)
+	query := shard.Query{Channel: target.ID, Rendition: rendition, Name: renditionName, BanEndRevision: target.BanEndRevision}
 	if err != nil {
 		return query, err
 	}

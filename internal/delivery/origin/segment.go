@@ -66,9 +66,10 @@ type mediaResponse struct {
 	refs     []object.Ref
 	needsIDR bool
 	// pieces, if set, has the range of each of refs. Otherwise all but the last of refs are its preroll.
-	pieces []timeline.Piece
-	isPart bool
-	tag    string
+	pieces  []timeline.Piece
+	isPart  bool
+	isAudio bool // The video track is removed.
+	tag     string
 }
 
 func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response mediaResponse) error {
@@ -83,7 +84,7 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
 	_ = controller.SetWriteDeadline(time.Now().Add(segmentWriteTimeout))
 	transfers := &o.transfers
-	if len(refs) > 1 || response.needsIDR || joinsPieces {
+	if len(refs) > 1 || response.needsIDR || response.isAudio || joinsPieces {
 		transfers = &o.joinedTransfers
 	}
 	endTransfer, err := transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
@@ -105,6 +106,11 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 	if len(response.pieces) == 1 && !joinsPieces {
 		data = data[response.pieces[0].Offset:][:response.pieces[0].Size]
 	}
+	if response.isAudio {
+		if data, err = o.extractAudio(r.Context(), data); err != nil {
+			return err
+		}
+	}
 
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"], header["Accept-Ranges"] = segmentType, immutableRule, byteRanges
@@ -125,7 +131,9 @@ func parseSegmentName(name string, id channel.ID) (response mediaResponse, isVal
 	if strings.HasPrefix(name, hls.PiecesPrefix) {
 		return parsePiecesName(name, id)
 	}
-	name, response.needsIDR = strings.CutPrefix(name, hls.IDRPrefix)
+	if name, response.isAudio = strings.CutPrefix(name, hls.AudioPrefix); !response.isAudio {
+		name, response.needsIDR = strings.CutPrefix(name, hls.IDRPrefix)
+	}
 	tokens, hasSuffix := strings.CutSuffix(name, ".ts")
 	for token := range strings.SplitSeq(tokens, hls.PrerollSeparator) {
 		ref, err := object.ParseToken(token)
@@ -135,7 +143,7 @@ func parseSegmentName(name string, id channel.ID) (response mediaResponse, isVal
 		response.refs = append(response.refs, ref)
 	}
 	response.tag = strconv.FormatUint(response.refs[len(response.refs)-1].Checksum, 16)
-	return response, hasSuffix
+	return response, hasSuffix && (!response.isAudio || len(response.refs) == 1)
 }
 
 func (o *Origin) readObject(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {

@@ -25,17 +25,34 @@ type Thumbnails interface {
 }
 
 func (o *Origin) serveThumbnail(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+	return o.sendThumbnail(w, r, target, thumbnailRule, shortLivedRule)
+}
+
+// sendThumbnail takes the Cache-Control of a picture and of its absence.
+func (o *Origin) sendThumbnail(w http.ResponseWriter, r *http.Request, target channel.Channel, pictureRule, absenceRule []string) error {
 	picture, err := o.options.Thumbnails.Read(r.Context(), target)
 	header := w.Header()
 	if errors.Is(err, thumbnail.ErrNotFound) {
-		header["Cache-Control"] = shortLivedRule
+		header["Cache-Control"] = absenceRule
 		return fmt.Errorf("%w: %w", errNotFound, err)
 	} else if err != nil {
 		return err
 	}
-	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = thumbnailType, noSniffing, thumbnailRule
+	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = thumbnailType, noSniffing, pictureRule
 	header.Set("ETag", fmt.Sprintf(`"%s-%d"`, picture.Channel, picture.Sequence))
 	http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, bytes.NewReader(picture.File))
 	o.thumbnailCount.Inc()
 	return nil
+}
+
+// ServeOperatorThumbnail needs no playback token. The caller has authenticated an operator.
+func (o *Origin) ServeOperatorThumbnail(w http.ResponseWriter, r *http.Request) {
+	uncachedRule := []string{"no-store"}
+	target, err := o.options.Registry.FindChannel(r.Context(), r.PathValue("channel"))
+	if err == nil {
+		err = o.sendThumbnail(w, r, target, uncachedRule, uncachedRule)
+	}
+	if err != nil {
+		o.writeError(w, err)
+	}
 }

@@ -60,7 +60,7 @@ func TestResponses(t *testing.T) {
 		pattern       string
 	}{
 		{"PUT /v1/channels/a", `{"viewers": 120, "priority": 2}`, 201, `"viewers":120.*"stream_key":"live_\w{26}"`},
-		{"PUT /v1/channels/a", `{"viewers": 0}`, 200, `"viewers":0,"priority":2,"protected":false,"disabled":false,"live":false,"latency_mode":"standard","record":false,"playback_policy":"public","ladder":"default","max_bitrate":0}`},
+		{"PUT /v1/channels/a", `{"viewers": 0}`, 200, `"viewers":0,"priority":2,"protected":false,"disabled":false,"live":false,"thumbnail_url":"/hls/a/thumbnail.jpg","latency_mode":"standard","record":false,"playback_policy":"public","ladder":"default","max_bitrate":0}`},
 		{"PUT /v1/channels/b", `{"stream_key": "my-own-key"}`, 201, `"stream_key":"my-own-key"`},
 		{"PUT /v1/channels/c", `{"stream_key": "my-own-key"}`, 409, `belongs to another channel`},
 		{"PUT /v1/channels/c", `{"stream_key": "with/a/slash"}`, 400, `stream_key must have`},

@@ -9,6 +9,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 )
 
@@ -21,6 +22,9 @@ type Channel struct {
 	Protected bool   `json:"protected"`
 	Disabled  bool   `json:"disabled"`
 	Live      bool   `json:"live"`
+	// StartedAt is set while the channel is live, unless release 0.3 has announced its broadcast.
+	StartedAt    time.Time `json:"started_at,omitzero"`
+	ThumbnailURL string    `json:"thumbnail_url"` // A path.
 	// LatencyMode is that of the next broadcast: the channel's own, or else the cluster's default.
 	LatencyMode    channel.LatencyMode    `json:"latency_mode"`
 	Record         bool                   `json:"record"`
@@ -36,8 +40,10 @@ type Channel struct {
 type ChannelDetail struct {
 	Channel
 	registry.PublisherStatus
-	Broadcast string                        `json:"broadcast,omitempty"`
-	Segments  []timeline.SegmentDescription `json:"segments"` // Oldest first.
+	Broadcast string `json:"broadcast,omitempty"`
+	// BroadcastLadder is the name of the ladder that Segments have. Ladder is that of the next broadcast.
+	BroadcastLadder string                        `json:"broadcast_ladder,omitempty"`
+	Segments        []timeline.SegmentDescription `json:"segments"` // Oldest first.
 	// SegmentsError says why Segments is empty if the channel's owner did not answer.
 	SegmentsError string `json:"segments_error,omitempty"`
 	// EndReason says why Broadcast has ended. It is empty while the channel is live.
@@ -69,8 +75,13 @@ func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
 	if c.LatencyMode == "" && h.getLatencyMode != nil {
 		c.LatencyMode = h.getLatencyMode()
 	}
+	state, isLive := h.registry.GetLiveState(c.ID)
+	if c.Disabled {
+		state, isLive = channel.LiveState{}, false
+	}
 	return Channel{
-		Name: c.Name, ID: c.ID.String(), Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled, Live: h.isLive(c),
+		Name: c.Name, ID: c.ID.String(), Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
+		Live: isLive, StartedAt: state.StartedAt, ThumbnailURL: "/hls/" + c.Name + "/" + hls.ThumbnailFileName,
 		LatencyMode: cmp.Or(c.LatencyMode, channel.LatencyStandard), Record: c.Record,
 		PlaybackPolicy: cmp.Or(c.PlaybackPolicy, channel.PlaybackPublic), Ladder: cmp.Or(c.Ladder, channel.DefaultLadder), MaxBitrate: c.MaxBitrate,
 		StreamKey: streamKey, SRTPassphrase: passphrase,
@@ -152,6 +163,9 @@ func (h *Handler) getChannel(r *http.Request) (int, any, error) {
 	}
 	detail.Broadcast, detail.Segments = description.Broadcast, append(detail.Segments, description.Segments...)
 	detail.StandbyCount = description.StandbyCount
+	if description.Ladder != nil && len(description.Segments) > 0 {
+		detail.BroadcastLadder = cmp.Or(description.Ladder.Name, channel.DefaultLadder)
+	}
 	if !detail.Live && !description.Live && description.Broadcast != "" {
 		detail.EndReason = explainEnd(description.Broadcast, detail.PublisherStatus)
 	}

@@ -152,7 +152,7 @@ func TestClientUndoesNoConcurrentBan(t *testing.T) {
 
 	updated, err := newOvertaken().PutChannel(ctx, "a", registry.ChannelUpdate{Priority: new(3)})
 	require.NoError(t, err)
-	require.Equal(t, admin.Channel{Name: "a", ID: updated.ID, Priority: 3, Disabled: true, LatencyMode: "standard", PlaybackPolicy: "public", Ladder: "default"}, updated)
+	require.Equal(t, admin.Channel{Name: "a", ID: updated.ID, Priority: 3, Disabled: true, ThumbnailURL: "/hls/a/thumbnail.jpg", LatencyMode: "standard", PlaybackPolicy: "public", Ladder: "default"}, updated)
 }
 
 func TestClientWritesThroughRelease03(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -25,7 +26,7 @@ type RunCollector func(ctx context.Context, id channel.ID) (runs []outcomes.Run,
 type ChannelHistory struct {
 	From       time.Time    `json:"from"`
 	To         time.Time    `json:"to"`
-	Renditions []string     `json:"renditions"` // Lowest first.
+	Renditions []string     `json:"renditions"` // The newest ladder's lowest first, then those of earlier ladders.
 	Runs       []OutcomeRun `json:"runs"`       // Oldest first. One may start before From.
 	// Unrecorded lists the segments whose outcomes no server knows, oldest first. They may have had gaps.
 	Unrecorded []UnrecordedRun `json:"unrecorded,omitempty"`
@@ -82,22 +83,48 @@ func (h *Handler) getChannelHistory(r *http.Request) (int, any, error) {
 	subtractAge := func(age time.Duration) time.Time { return now.Add(-age).Round(time.Second) }
 	runs, missingServers := h.collectRuns(r.Context(), found.ID)
 	history := ChannelHistory{From: subtractAge(outcomes.Retention), To: subtractAge(0), Runs: []OutcomeRun{}, MissingServers: missingServers}
-	for _, rendition := range h.ladder {
-		history.Renditions = append(history.Renditions, rendition.Name)
-	}
 	outcomes.Sort(runs)
+	newestLadder := h.ladder
+	if description.Ladder != nil {
+		newestLadder = description.Ladder.Video
+	}
+	addNames := func(ladder media.Ladder) {
+		for _, rendition := range ladder {
+			if !slices.Contains(history.Renditions, rendition.Name) {
+				history.Renditions = append(history.Renditions, rendition.Name)
+			}
+		}
+	}
+	addNames(newestLadder)
 	for _, run := range runs {
-		history.Runs = append(history.Runs, OutcomeRun{describeOutcome(h.ladder, run.Entry), run.Sequence, run.Count, subtractAge(run.FirstAge), subtractAge(run.LastAge)})
+		ladder := h.getRunLadder(run)
+		addNames(ladder)
+		history.Runs = append(history.Runs, OutcomeRun{describeOutcome(ladder, run.Entry), run.Sequence, run.Count, subtractAge(run.FirstAge), subtractAge(run.LastAge)})
 	}
 	if describeErr != nil {
 		history.SegmentsError = describeErr.Error()
 	}
 	for _, hole := range outcomes.FindHoles(runs, description) {
+		ladder := newestLadder
+		if index := slices.IndexFunc(runs, func(run outcomes.Run) bool { return run.Rendition == hole.Rendition }); hole.Rendition >= len(ladder) && index >= 0 {
+			ladder = h.getRunLadder(runs[index])
+		}
 		history.Unrecorded = append(history.Unrecorded, UnrecordedRun{
-			h.ladder.GetName(hole.Rendition), hole.Sequence, hole.Count, subtractAge(hole.MaxAge), subtractAge(hole.MinAge), describeHole(hole),
+			ladder.GetName(hole.Rendition), hole.Sequence, hole.Count, subtractAge(hole.MaxAge), subtractAge(hole.MinAge), describeHole(hole),
 		})
 	}
 	return http.StatusOK, history, nil
+}
+
+// getRunLadder returns renditions that may have only their names.
+func (h *Handler) getRunLadder(run outcomes.Run) (ladder media.Ladder) {
+	if run.Ladder == "" {
+		return h.ladder
+	}
+	for _, name := range run.ListNames() {
+		ladder = append(ladder, media.Rendition{Name: name})
+	}
+	return ladder
 }
 
 func describeHole(hole outcomes.Hole) string {

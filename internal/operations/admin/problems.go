@@ -191,7 +191,7 @@ func (d *diagnosis) checkCapacity() {
 			describeBottleneck(line.Bottleneck), d.DescribeCutLine())
 	case d.Capacity == 0 && d.CountWorkersWithoutSlots() == workerCount:
 		d.addProblem(SeverityCritical, "No slots", "None of the workers offers a slot: other work keeps their hosts' cores busy, or they are stopping or suspended. "+consequence)
-	case len(d.Renditions) > 1 && line.Rendition == d.Renditions[1].Name && line.ShedShare >= 1 && d.Admitted > d.Capacity &&
+	case line.Rendition != "" && line.Rendition == d.findLastShedRendition() && line.ShedShare >= 1 && d.Admitted > d.Capacity &&
 		(line.IsProtected || line.ProtectedChannelCount == 0):
 		d.addProblem(SeverityCritical, d.Renditions[0].Name+" does not fit", "Every other rendition is shed already. Add workers.")
 	case line.Rendition == "" && !line.IsProtected && line.EconomyChannelCount == 0:

@@ -147,6 +147,7 @@ type CutLine struct {
 // RenditionStatus counts playlist entries, summed over the running servers since each started.
 type RenditionStatus struct {
 	Name        string `json:"name"`
+	IsLowest    bool   `json:"lowest,omitempty"` // It is the lowest of a ladder, and so never shed.
 	Published   int64  `json:"published"`
 	Shed        int64  `json:"shed"`
 	Missed      int64  `json:"missed"`
@@ -261,4 +262,14 @@ func (s Status) DescribeCutLine() string {
 		description += fmt.Sprintf("; slow settings on %d of %d live channels", line.SlowChannelCount, max(s.Channels.Live, line.SlowChannelCount))
 	}
 	return description
+}
+
+// findLastShedRendition returns the name of the cut line's last step, or "".
+func (s Status) findLastShedRendition() string {
+	for index, rendition := range s.Renditions {
+		if index > 0 && !rendition.IsLowest {
+			return rendition.Name
+		}
+	}
+	return ""
 }

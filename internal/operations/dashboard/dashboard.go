@@ -15,7 +15,7 @@ var assets embed.FS
 
 // contentSecurityPolicy allows only the embedded files. With Trusted Types required and no policy
 // allowed, the browser refuses every assignment of a string as HTML.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 // RegisterRoutes registers the page and its files. They need no token.

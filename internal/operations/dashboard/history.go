@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,8 +90,11 @@ func (h *History) record(status admin.Status) {
 			current = previous
 		}
 		counters[server.Name] = current
-		for index := range min(len(previous), len(current), len(sample.Renditions)) {
-			sample.Renditions[index].Add(computeIncrease(previous[index], current[index]))
+		for index, rendition := range sample.Renditions { // A change of the ladders moves the names.
+			hasName := func(other admin.RenditionStatus) bool { return other.Name == rendition.Name }
+			if previousIndex, currentIndex := slices.IndexFunc(previous, hasName), slices.IndexFunc(current, hasName); min(previousIndex, currentIndex) >= 0 {
+				sample.Renditions[index].Add(computeIncrease(previous[previousIndex], current[currentIndex]))
+			}
 		}
 	}
 	h.counters = counters

@@ -36,13 +36,18 @@ func FindHoles(runs []Run, description timeline.Description) []Hole {
 	holes := slices.Clone(sourceHoles)
 	for rendition, nextSequence := range nextSequences {
 		for _, hole := range findPlaylistHoles(runs, rendition, nextSequence) {
-			if !slices.ContainsFunc(sourceHoles, hole.touches) {
+			if !slices.ContainsFunc(sourceHoles, hole.touches) && !slices.ContainsFunc(runs, hole.isOutsideLadder) {
 				holes = append(holes, hole)
 			}
 		}
 	}
 	slices.SortFunc(holes, func(a, b Hole) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), a.Rendition-b.Rendition) })
 	return holes
+}
+
+// isOutsideLadder reports whether run covers some of the hole's segments with a ladder that lacks its rendition.
+func (h Hole) isOutsideLadder(run Run) bool {
+	return run.Ladder != "" && h.Rendition >= len(run.ListNames()) && run.Sequence < h.Sequence+h.Count && h.Sequence < run.Sequence+int64(run.Count)
 }
 
 func (h Hole) touches(other Hole) bool {

@@ -9,8 +9,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+	"unique"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -24,7 +26,7 @@ const (
 	MaxSourceInterval = 2 * media.TargetDuration
 	// maxEntryInterval also covers the wait for a result.
 	maxEntryInterval = 2 * MaxSourceInterval
-	// maxClosedRunCount bounds one channel to 6 KiB. It holds Retention if one rendition changes with every segment.
+	// maxClosedRunCount bounds one channel to 8 KiB. It holds Retention if one rendition changes with every segment.
 	maxClosedRunCount = 256
 )
 
@@ -34,6 +36,8 @@ type Entry struct {
 	Rendition int // A ladder index or timeline.SourceIndex, as is Fallback.
 	Gap       timeline.GapReason
 	Fallback  int // Only for a gap.
+	// Ladder has the names of the window's renditions, separated by commas. Release 0.3, which has only the configured ladder, omits it.
+	Ladder string `json:",omitempty"`
 }
 
 // Run is Count consecutive entries of one playlist that equal Entry apart from their sequence numbers.
@@ -44,8 +48,14 @@ type Run struct {
 	FirstAge, LastAge time.Duration
 }
 
-// run is a Run in 24 bytes.
+// ListNames returns the names of the renditions by ladder index, or nil.
+func (e *Entry) ListNames() []string {
+	return strings.FieldsFunc(e.Ladder, func(r rune) bool { return r == ',' })
+}
+
+// run is a Run in 32 bytes.
 type run struct {
+	ladder                  unique.Handle[string]
 	firstSequence           int64
 	count                   uint32
 	firstSecond, lastSecond uint32
@@ -76,10 +86,18 @@ func computeAge(second uint32, now time.Duration) time.Duration {
 func (l *Log) AddRecord(record *timeline.Record, now time.Duration) {
 	switch record.Kind {
 	case timeline.KindSource:
-		l.addEntry(record.Channel, Entry{Sequence: record.Sequence, Rendition: timeline.SourceIndex}, now)
+		l.addEntry(record.Channel, Entry{Sequence: record.Sequence, Rendition: timeline.SourceIndex, Ladder: joinNames(record.GetLadder())}, now)
 	case timeline.KindEntry:
-		l.addEntry(record.Channel, Entry{record.Sequence, record.Rendition, record.GetGapReason(), record.GetFallback()}, now)
+		l.addEntry(record.Channel, Entry{record.Sequence, record.Rendition, record.GetGapReason(), record.GetFallback(), joinNames(record.GetLadder())}, now)
 	}
+}
+
+func joinNames(ladder media.Ladder) string {
+	names := make([]string, 0, media.MaxRenditionCount)
+	for _, rendition := range ladder {
+		names = append(names, rendition.Name)
+	}
+	return strings.Join(names, ",")
 }
 
 func (l *Log) addEntry(id channel.ID, entry Entry, now time.Duration) {
@@ -99,14 +117,14 @@ func (l *Log) addEntry(id channel.ID, entry Entry, now time.Duration) {
 	}
 	current := &c.open[entry.Rendition+1]
 	if current.count > 0 {
-		if current.gap == entry.Gap && int(current.fallback) == entry.Fallback && current.firstSequence+int64(current.count) == entry.Sequence &&
+		if current.ladder.Value() == entry.Ladder && current.gap == entry.Gap && int(current.fallback) == entry.Fallback && current.firstSequence+int64(current.count) == entry.Sequence &&
 			c.lastSecond-current.lastSecond <= toSecond(maxInterval) {
 			current.count, current.lastSecond = current.count+1, c.lastSecond
 			return
 		}
 		c.closed = append(slices.Delete(c.closed, 0, max(0, len(c.closed)+1-maxClosedRunCount)), *current)
 	}
-	*current = run{entry.Sequence, 1, c.lastSecond, c.lastSecond, int8(entry.Rendition), int8(entry.Fallback), entry.Gap}
+	*current = run{unique.Make(entry.Ladder), entry.Sequence, 1, c.lastSecond, c.lastSecond, int8(entry.Rendition), int8(entry.Fallback), entry.Gap}
 }
 
 // ListRuns returns the runs of a channel that ended within Retention, in no order.
@@ -119,7 +137,7 @@ func (l *Log) ListRuns(id channel.ID, now time.Duration) (runs []Run) {
 	}
 	for _, r := range slices.Concat(c.closed, c.open[:]) {
 		if lastAge := computeAge(r.lastSecond, now); r.count > 0 && lastAge <= Retention {
-			runs = append(runs, Run{Entry{r.firstSequence, int(r.rendition), r.gap, int(r.fallback)}, int(r.count), computeAge(r.firstSecond, now), lastAge})
+			runs = append(runs, Run{Entry{r.firstSequence, int(r.rendition), r.gap, int(r.fallback), r.ladder.Value()}, int(r.count), computeAge(r.firstSecond, now), lastAge})
 		}
 	}
 	return runs

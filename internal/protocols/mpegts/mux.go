@@ -27,8 +27,8 @@ var stuffing = bytes.Repeat([]byte{0xff}, PacketSize)
 // written unchanged, so each should start with an access unit delimiter.
 func Mux(buffer []byte, stream Stream) []byte {
 	layout := stream.Layout
-	video := trackMuxer{pid: layout.Video, streamID: videoStreamID, frames: stream.Video, pcrDelay: layout.PCRDelay}
-	audio := trackMuxer{pid: layout.Audio, streamID: audioStreamID}
+	video := trackMuxer{pid: layout.Video, streamID: videoStreamID, frames: stream.Video, hasPCR: true, pcrDelay: layout.PCRDelay}
+	audio := trackMuxer{pid: layout.Audio, streamID: audioStreamID, hasPCR: layout.Video.Number == 0, pcrDelay: layout.PCRDelay}
 	if layout.Audio.Number != 0 {
 		audio.frames = stream.Audio
 	}
@@ -74,6 +74,7 @@ type trackMuxer struct {
 	pid          PID // FirstCounter advances with each packet.
 	streamID     byte
 	frames       []media.Sample // Not written yet.
+	hasPCR       bool
 	pcrDelay     int64
 	paddingCount int // Packets still to add.
 }
@@ -94,9 +95,10 @@ func (m *trackMuxer) planPadding() int {
 func (m *trackMuxer) measurePES(frames []media.Sample) (frameCount, payloadSize, packetCount int) {
 	frameCount, payloadSize = 1, len(frames[0].Data)
 	overhead := getPESHeaderSize(&frames[0])
-	if m.streamID == videoStreamID {
+	if m.hasPCR {
 		overhead += pcrFieldSize
-	} else if header, isValid := aac.ParseADTSHeader(frames[0].Data); isValid {
+	}
+	if header, isValid := aac.ParseADTSHeader(frames[0].Data); isValid && m.streamID == audioStreamID {
 		for ; frameCount < min(len(frames), maxAudioGroupCount); frameCount++ {
 			drift := frames[frameCount].PTS - frames[0].PTS - header.ConvertSamples(frameCount*header.SampleCount)
 			if max(drift, -drift) > maxAudioDrift {
@@ -122,7 +124,7 @@ func (m *trackMuxer) appendPES(buffer []byte) []byte {
 	header := appendPESHeader(headerArray[:0], m.streamID, &frames[0], remainingSize)
 	var fields []byte
 	capacity := maxPayloadSize - len(header)
-	if m.streamID == videoStreamID {
+	if m.hasPCR {
 		fields = m.appendPCR(fieldArray[:0], &frames[0])
 		capacity -= pcrFieldSize
 	}

@@ -132,6 +132,10 @@ func buildPAT(layout Layout) []byte {
 }
 
 func buildPMT(layout Layout) []byte {
+	if layout.Video.Number == 0 { // The audio PID carries the PCR.
+		body := append(appendPID(nil, layout.Audio), 0xf0, 0, streamTypeAAC)
+		return buildSection(tableIDPMT, layout.ProgramNumber, 2, append(appendPID(body, layout.Audio), 0xf0, 0))
+	}
 	body := append(appendPID(nil, layout.Video), 0xf0, 0) // The video PID carries the PCR.
 	body = append(appendPID(append(body, streamTypeH264), layout.Video), 0xf0, 0)
 	if layout.Audio.Number == 0 {

@@ -62,13 +62,17 @@ func TestFalseSpeedAndSlotsHaveBoundedEffect(t *testing.T) {
 	require.Positive(t, deliveredCount)
 }
 
-func TestRenditionCostsAreLearned(t *testing.T) {
+// Both outputs have the same ladder index, as in two ladders, and the same number of pixels.
+func TestCostsAreLearnedByPictureSize(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1, 1)
 	for index := range 200 {
-		rendition := index % 2
-		encodeTime := []time.Duration{600 * time.Millisecond, 200 * time.Millisecond}[rendition]
-		id := f.addJob(rendition, 200*time.Millisecond, timeout)
+		added, encodeTime := f.newJob(1, 200*time.Millisecond, timeout), 600*time.Millisecond
+		if index%2 == 1 {
+			added.Output.Height, added.Output.FrameDivisor, encodeTime = 200, 200, 200*time.Millisecond
+		}
+		f.AddJob(f.time, added)
+		id := job.NewBundle(added.ID)
 		f.requireAssignment(f.advance(encodeTime), 1, id)
 		f.deliverResult(1, id, encodeTime)
 	}

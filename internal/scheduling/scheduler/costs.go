@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -8,7 +10,7 @@ import (
 const (
 	decodeIndex  = iota // Per source pixel.
 	sliceIndex          // Per countSlicePixels.
-	encodeIndex         // Per output pixel of the lowest rendition, followed by the others.
+	encodeIndex         // Per output pixel of the smallest size class, followed by the others.
 	economyIndex = encodeIndex + media.MaxRenditionCount
 	slowIndex    = economyIndex + media.MaxRenditionCount // What media.EffortSlow adds per output pixel. Release 0.3 lacks it.
 	costCount    = slowIndex + 1
@@ -31,24 +33,24 @@ type usage [costCount]float64
 // NewPixelCosts returns the costs of an encoder whose work is proportional to its output pixels.
 func NewPixelCosts() (costs Costs) {
 	costs[sliceIndex], costs[slowIndex] = 1, initialSlowCost
-	for rendition := range media.MaxRenditionCount {
-		costs.setEncodeCost(rendition, 1)
+	for sizeClass := range media.MaxRenditionCount {
+		costs.setEncodeCost(sizeClass, 1)
 	}
 	return costs
 }
 
-// NewCodecCosts returns the costs of x264 behind FFmpeg's decoder, for the default ladder.
+// NewCodecCosts returns the costs of x264 behind FFmpeg's decoder.
 func NewCodecCosts() (costs Costs) {
 	costs[decodeIndex], costs[sliceIndex], costs[slowIndex] = 0.135, 2.2, initialSlowCost
-	for rendition, cost := range [media.MaxRenditionCount]float64{1.25, 0.82, 0.82, 0.69, 0.69, 0.69, 0.69, 0.69} {
-		costs.setEncodeCost(rendition, cost)
+	for sizeClass, cost := range [media.MaxRenditionCount]float64{1.25, 0.82, 0.82, 0.69, 0.69, 0.69, 0.69, 0.69} {
+		costs.setEncodeCost(sizeClass, cost)
 	}
 	return costs
 }
 
-func (c *Costs) setEncodeCost(rendition int, cost float64) {
+func (c *Costs) setEncodeCost(sizeClass int, cost float64) {
 	const economyShare = 0.63
-	c[encodeIndex+rendition], c[economyIndex+rendition] = cost, economyShare*cost
+	c[encodeIndex+sizeClass], c[economyIndex+sizeClass] = cost, economyShare*cost
 }
 
 // EstimateWork appends the work that each output adds to one segment, lowest first. The first includes the decode.
@@ -60,7 +62,7 @@ func (c *Costs) EstimateWork(works []float64, info media.SegmentInfo, outputs []
 }
 
 func (c *Costs) estimateJobWork(info *media.SegmentInfo, rendition int, output media.Output) float64 {
-	cost := c[findEncodeIndex(rendition, output)]
+	cost := c[findEncodeIndex(output)]
 	if output.Effort == media.EffortSlow {
 		cost += c[slowIndex]
 	}
@@ -78,11 +80,16 @@ func (c *Costs) computeWork(u *usage) (work float64) {
 	return max(work, 1)
 }
 
-func findEncodeIndex(rendition int, output media.Output) int {
+// sizeClassLimits are the pixels per frame between 160p, 360p, 480p, 720p, 1080p, 1440p, 2160p and above. The cost of a pixel follows
+// the picture's size, whatever ladder that is in. The classes of the default ladder are its indexes, which release 0.3 reports.
+var sizeClassLimits = [media.MaxRenditionCount - 1]int{100_000, 300_000, 600_000, 1_400_000, 2_800_000, 5_500_000, 9_000_000}
+
+func findEncodeIndex(output media.Output) int {
+	sizeClass, _ := slices.BinarySearch(sizeClassLimits[:], output.Width*output.Height)
 	if output.Effort == media.EffortEconomy {
-		return economyIndex + rendition
+		return economyIndex + sizeClass
 	}
-	return encodeIndex + rendition
+	return encodeIndex + sizeClass
 }
 
 func countSourcePixels(info *media.SegmentInfo) float64 {
@@ -97,9 +104,9 @@ func (u *usage) addSlice(info *media.SegmentInfo, slice media.Slice) {
 	}
 }
 
-func (u *usage) addOutput(rendition int, output media.Output, frames media.FrameRange) {
+func (u *usage) addOutput(output media.Output, frames media.FrameRange) {
 	pixelCount := float64(output.Width) * float64(output.Height) * float64(output.SelectFrames(frames).Count())
-	if u[findEncodeIndex(rendition, output)] += pixelCount; output.Effort == media.EffortSlow {
+	if u[findEncodeIndex(output)] += pixelCount; output.Effort == media.EffortSlow {
 		u[slowIndex] += pixelCount
 	}
 }
@@ -108,8 +115,8 @@ func (u *usage) addOutput(rendition int, output media.Output, frames media.Frame
 var unitUsage, unitWork = func() (u usage, pixelCount float64) {
 	info := media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, FrameCount: 240}
 	u.addSlice(&info, wholeSegment)
-	for rendition, output := range media.NewDefaultLadder().Fit(info.Format) {
-		u.addOutput(rendition, output, info.FindFrames(wholeSegment))
+	for _, output := range media.NewDefaultLadder().Fit(info.Format) {
+		u.addOutput(output, info.FindFrames(wholeSegment))
 		pixelCount += float64(output.CountPixels(info.FrameCount))
 	}
 	return u, pixelCount

@@ -175,7 +175,7 @@ func (s *Scheduler) estimateDemand(f *feed, renditions job.RenditionSet) (work f
 func (f *feed) measureUsage(renditions job.RenditionSet) (u usage) {
 	u.addSlice(&f.Info, wholeSegment)
 	for rendition := range renditions.All() {
-		u.addOutput(rendition, f.Outputs[rendition], media.FrameRange{End: f.Info.FrameCount})
+		u.addOutput(f.Outputs[rendition], media.FrameRange{End: f.Info.FrameCount})
 	}
 	for index := range u {
 		u[index] /= f.Info.Duration.Seconds()

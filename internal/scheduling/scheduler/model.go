@@ -109,7 +109,7 @@ func (g *segment) measureUsage(renditions job.RenditionSet, slice media.Slice) (
 	u.addSlice(g.info, slice)
 	frames := g.info.FindFrames(slice)
 	for rendition := range (renditions & g.open).All() {
-		u.addOutput(rendition, g.tasks[rendition].Output, frames)
+		u.addOutput(g.tasks[rendition].Output, frames)
 	}
 	return u
 }

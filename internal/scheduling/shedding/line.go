@@ -75,8 +75,7 @@ type Line struct {
 func ListPixelRates(ladder media.Ladder) []int64 {
 	rates := make([]int64, len(ladder))
 	for index := 1; index < len(ladder); index++ {
-		r := ladder[index]
-		rates[index] = max(rates[index-1]+1, int64(min(float64(r.Width)*float64(r.Height)*r.FrameRate, maxPixelRate)))
+		rates[index] = max(rates[index-1]+1, int64(min(ladder[index].GetPixelRate(), maxPixelRate)))
 	}
 	return rates
 }

@@ -22,6 +22,7 @@ var sentinels = []error{
 	timeline.ErrChannelBusy, timeline.ErrTooManyStandbys, channel.ErrInvalidKey,
 	shard.ErrWindowExpired,
 	timeline.ErrPartRefused, timeline.ErrPartNotFound,
+	shard.ErrUnknownRendition,
 }
 
 // failure is an error on the wire.

@@ -1,7 +1,7 @@
 // The admin API and the operator's token. The types are the parts of api/openapi.yaml that the page reads.
 
 /**
- * @typedef {{name: string, published: number, shed: number, missed: number, input_errors: number, not_applicable: number}} RenditionCounts
+ * @typedef {{name: string, lowest?: boolean, published: number, shed: number, missed: number, input_errors: number, not_applicable: number}} RenditionCounts
  * @typedef {{name: string, zone?: string, state: string, live: boolean, draining: boolean, slow?: boolean, etcd_role?: string, shard_count: number,
  *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean, disk_full?: boolean,
  *   failed_shards?: Record<string, string>, error?: string}} Server
@@ -17,14 +17,15 @@
  * @typedef {{age_seconds: number, capacity: number, demand: number, admitted: number, worker_count: number,
  *   renditions: RenditionCounts[]}} Sample
  * @typedef {{interval_seconds: number, samples: Sample[]}} Timeline
- * @typedef {{name: string, viewers: number, priority: number, protected: boolean, disabled: boolean, live: boolean}} Channel
+ * @typedef {{name: string, viewers: number, priority: number, protected: boolean, disabled: boolean, live: boolean, started_at?: string, ladder: string, max_bitrate: number}} Channel
+ * @typedef {{name: string, renditions: {name: string, audio_only?: boolean}[]}} Ladder
  * @typedef {{channels: Channel[], total: number, next?: string}} ChannelPage
  * @typedef {{name: string, state: string, reason?: string, fallback?: string, pool?: string, worker?: string}} Entry
  * @typedef {{sequence: number, renditions: Entry[]}} Segment
  * @typedef {{protocol?: string, server?: string, width: number, height: number, frame_rate: number, video_codec: string,
  *   audio_codec?: string, bitrate: number, keyframe_interval_seconds: number, keyframe_interval_is_minimum?: boolean,
  *   slow_arrival_rate?: number, warnings?: string[]}} Input
- * @typedef {Channel & {input?: Input, last_disconnect?: {time: string, reason: string, broadcast?: string}, broadcast?: string, end_reason?: string,
+ * @typedef {Channel & {input?: Input, last_disconnect?: {time: string, reason: string, broadcast?: string}, broadcast?: string, broadcast_ladder?: string, end_reason?: string,
  *   segments: Segment[], segments_error?: string, silence_seconds?: number}} ChannelDetail
  * @typedef {Entry & {first_sequence: number, count: number, first_time: string, last_time: string}} Run
  * @typedef {{from: string, to: string, renditions: string[], runs: Run[], missing_servers?: string[], segments_error?: string,
@@ -45,7 +46,7 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export class AuthenticationError extends Error {}
 
 /**
- * Every error's message is a sentence for the operator.
+ * Returns a picture as a Blob. Every error's message is a sentence for the operator.
  * @param {string} path
  * @param {AbortSignal} signal
  */
@@ -59,7 +60,7 @@ async function fetchJSON(path, signal) {
       signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
     });
     // A proxy's error page is not JSON.
-    body = response.ok ? await response.json() : await response.json().catch(() => ({}));
+    body = response.headers.get("Content-Type") === "image/jpeg" ? await response.blob() : response.ok ? await response.json() : await response.json().catch(() => ({}));
   } catch (cause) {
     const isTimeout = cause instanceof DOMException && cause.name === "TimeoutError";
     throw new Error(isTimeout ? `The server did not answer within ${REQUEST_TIMEOUT_MS / 1000} s.` : "The server cannot be reached.", { cause });
@@ -96,3 +97,9 @@ export const fetchChannelHistory = (name, signal) => fetchJSON(`/v1/channels/${e
 
 /** @type {(name: string, list: string, limit: number, signal: AbortSignal) => Promise<Record<string, Recording[]>>} */
 export const fetchRecordings = (name, list, limit, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/${list}?limit=${limit}`, signal);
+
+/** @type {(name: string, signal: AbortSignal) => Promise<Blob>} */
+export const fetchThumbnail = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/thumbnail`, signal);
+
+/** @type {(signal: AbortSignal) => Promise<{ladders: Ladder[]}>} */
+export const fetchLadders = (signal) => fetchJSON("/v1/ladders", signal);

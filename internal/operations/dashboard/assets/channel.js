@@ -4,6 +4,7 @@ import { describeEntry, diagnoseGaps, getOutcome } from "./diagnosis.js";
 import { createElement, createNotice } from "./dom.js";
 import { formatCount } from "./format.js";
 import { createHistory } from "./history.js";
+import { createThumbnail } from "./thumbnails.js";
 
 /**
  * @import { Channel, ChannelDetail, ChannelHistory, Input, Segment } from "./api.js"
@@ -87,11 +88,15 @@ export function createChannelDetail(channel, history) {
   const isOfEarlierBroadcast = disconnect?.broadcast && channel.broadcast && disconnect.broadcast !== channel.broadcast;
   return [
     createElement("div", {}, ...diagnoseChannel(channel).map(createNotice)),
+    createElement("div", {}, createThumbnail(channel, true)),
     createPropertyList([
       ["State", createChannelState(channel)],
       ["Viewers", formatCount(channel.viewers)],
       ["Priority", `${channel.priority}${channel.protected ? ", protected" : ""}`],
       ["Broadcast", channel.broadcast],
+      ["Started", channel.started_at && formatDate(channel.started_at)],
+      ["Ladder", channel.live && channel.broadcast_ladder && channel.broadcast_ladder !== channel.ladder ? `${channel.broadcast_ladder}; next broadcast: ${channel.ladder}` : channel.ladder],
+      ["Bitrate limit", channel.max_bitrate > 0 && `${(channel.max_bitrate / 1e6).toFixed(2)} Mbit/s`],
       ["Last disconnect", disconnect && `${formatDate(disconnect.time)}${isOfEarlierBroadcast ? ", of an earlier broadcast" : ""}: ${disconnect.reason}`],
     ]),
     createElement("h3", {}, channel.live ? "Input" : "Last input"),

@@ -1,10 +1,11 @@
 // The channel list. The server searches, sorts and pages, so the browser's work does not depend on the channel count.
 
-import { fetchChannel, fetchChannels } from "./api.js";
+import { fetchChannel, fetchChannels, fetchLadders } from "./api.js";
 import { createChannelState, createSegmentGrid, diagnoseChannel } from "./channel.js";
 import { createElement, createTable, getElement, setContent } from "./dom.js";
 import { formatCount } from "./format.js";
 import { buildAddress, readFragment, updateFragment } from "./fragment.js";
+import { clearThumbnails, createThumbnail, refreshThumbnails } from "./thumbnails.js";
 
 /** @import { Channel, ChannelDetail, ChannelPage } from "./api.js" */
 
@@ -21,7 +22,10 @@ let details = new Map();
 /** Returns the cursor of each page after the first, up to the current one. */
 const getCursors = () => readFragment().getAll("after");
 
-export const clearChannelDetails = () => details.clear();
+export function clearChannelDetails() {
+  details.clear();
+  clearThumbnails();
+}
 
 /** @param {() => void} reload Called when the query or the page has changed. */
 export function connectChannelControls(reload) {
@@ -63,10 +67,20 @@ export async function refreshChannels(signal) {
   nextCursor = page.next;
   renderPage(page);
   // A failure, such as for a channel that has just been deleted, leaves only that row without details.
-  const results = await Promise.allSettled(page.channels.map(({ name }) => fetchChannel(name, signal)));
+  const [results] = await Promise.all([Promise.allSettled(page.channels.map(({ name }) => fetchChannel(name, signal))), refreshThumbnails(page.channels, signal)]);
   signal.throwIfAborted();
   details = new Map(results.flatMap((result) => (result.status === "fulfilled" ? [[result.value.name, result.value]] : [])));
   renderPage(page);
+}
+
+/** @type {(signal: AbortSignal) => Promise<void>} */
+export async function refreshLadders(signal) {
+  const { ladders } = await fetchLadders(signal);
+  signal.throwIfAborted();
+  setContent("ladders", createTable([
+    { title: "Name", createCell: ({ name }) => name },
+    { title: "Renditions", createCell: ({ renditions }) => renditions.map(({ name, audio_only: isAudio }) => (isAudio ? `${name} (no video)` : name)).join(", ") },
+  ], ladders, "No ladder exists."));
 }
 
 /** @param {Channel} channel */
@@ -85,6 +99,7 @@ function renderPage({ channels, total, next }) {
   setContent("channels", createTable([
     { title: "Name", createCell: ({ name, protected: isProtected }) =>
       [createElement("a", { href: buildAddress({ channel: name }) }, name), isProtected && createElement("small", {}, "protected")] },
+    { title: "Picture", createCell: (channel) => createThumbnail(channel, false) },
     { title: "State", createCell: (channel) => createChannelState({ ...details.get(channel.name), ...channel }) },
     { title: "Viewers", isNumber: true, createCell: ({ viewers }) => formatCount(viewers) },
     { title: "Recent segments", createCell: ({ name }) => createSegmentGrid(details.get(name)?.segments ?? [], false) },

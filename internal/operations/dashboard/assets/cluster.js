@@ -15,7 +15,7 @@ export function renderCluster(status, timeline) {
   setContent("figures", ...createFigures(status, timeline));
   setContent("capacity", createCapacityChart(timeline));
   setContent("cut-line", createLadder(status), createElement("p.muted", {}, describeCutLine(status)));
-  setContent("renditions", ...status.renditions.map(({ name }, index) => createRenditionChart(timeline, name, index)).reverse());
+  setContent("renditions", ...status.renditions.map(({ name }) => createRenditionChart(timeline, name)).reverse());
   setContent("servers", createServerTable(status));
   setContent("pools", createPoolTable(status));
   setContent("members", createMemberTable(status));
@@ -81,9 +81,10 @@ function createLadder({ renditions, channels, cut_line: line }) {
     const cutIndex = isCut && line.rendition ? renditions.findIndex(({ name }) => name === line.rendition) : isPassed ? 0 : renditions.length;
     const economyCount = isProtected ? line.economy_channel_count - unprotectedCount : line.economy_channel_count;
     const economyShare = cutIndex < renditions.length ? 1 : isCut ? Math.min(1, Math.max(0, economyCount) / Math.max(1, isProtected ? protectedCount : unprotectedCount)) : 0;
-    const steps = renditions.map(({ name }, index) => {
-      const share = index === 0 ? 0 : index === cutIndex ? line.shed_share : Number(index > cutIndex);
-      return createStep(name, share, index === cutIndex && index > 0, index === 0 ? "never shed" : `${formatShare(share)} shed`);
+    const steps = renditions.map(({ name, lowest }, index) => {
+      const isLowest = index === 0 || lowest;
+      const share = isLowest ? 0 : index === cutIndex ? line.shed_share : Number(index > cutIndex);
+      return createStep(name, share, index === cutIndex && index > 0, isLowest ? "never shed" : `${formatShare(share)} shed`);
     });
     if (line.has_economy) {
       steps.push(createStep("Economy", economyShare, economyShare > 0 && economyShare < 1, `${formatShare(economyShare)} switched`));
@@ -94,10 +95,10 @@ function createLadder({ renditions, channels, cut_line: line }) {
   return createElement("div.ladder", {}, ...createSteps(false), ...(protectedCount > 0 ? createSteps(true) : []));
 }
 
-/** @type {(timeline: Timeline, name: string, index: number) => Element} */
-function createRenditionChart(timeline, name, index) {
+/** @type {(timeline: Timeline, name: string) => Element} */
+function createRenditionChart(timeline, name) {
   /** @param {Sample} sample */
-  const getCounts = (sample) => sample.renditions[index];
+  const getCounts = (sample) => sample.renditions.find((counts) => counts.name === name) ?? { name, published: 0, shed: 0, missed: 0, input_errors: 0, not_applicable: 0 };
   const { published, total, notApplicable, period } = countRecentEntries(timeline, name);
   return createElement("div", {},
     createElement("div.caption", {},

@@ -2,13 +2,14 @@
 
 import { AuthenticationError, deleteToken, fetchChannel, fetchChannelHistory, fetchStatus, fetchTimeline, getToken, setToken } from "./api.js";
 import { createChannelDetail } from "./channel.js";
-import { clearChannelDetails, connectChannelControls, refreshChannels } from "./channels.js";
+import { clearChannelDetails, connectChannelControls, refreshChannels, refreshLadders } from "./channels.js";
 import { renderCluster, renderLostConnection } from "./cluster.js";
 import { clearAllContent, getElement, setContent } from "./dom.js";
 import { readFragment, updateFragment } from "./fragment.js";
 import { Freshness } from "./freshness.js";
 import { Poller } from "./poller.js";
 import { loadRecordingTables } from "./recordings.js";
+import { refreshThumbnails } from "./thumbnails.js";
 
 const POLL_INTERVAL_MS = 2000;
 /** Above this age of the controller's figures, the server reports a problem. */
@@ -47,13 +48,14 @@ const clusterPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
 });
 
 const listPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
-  await refreshChannels(signal);
+  await Promise.all([refreshChannels(signal), refreshLadders(signal)]);
   listFreshness.markCurrent();
 }, (error) => listFreshness.markStale("Cannot list the channels.", error.message));
 
 const detailPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   const name = readFragment().get("channel") ?? "";
   const [channel, history, recordings] = await Promise.all([fetchChannel(name, signal), fetchChannelHistory(name, signal), loadRecordingTables(name, signal)]);
+  await refreshThumbnails([channel], signal);
   signal.throwIfAborted();
   setContent("channel-detail", ...createChannelDetail(channel, history), ...recordings);
   detailFreshness.markCurrent();

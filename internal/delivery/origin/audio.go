@@ -1,0 +1,23 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// extractAudio returns the audio of a segment or part. It is made for each request, so no worker or stored copy is needed.
+func (o *Origin) extractAudio(ctx context.Context, data []byte) ([]byte, error) {
+	select {
+	case o.joins <- struct{}{}:
+		defer func() { <-o.joins }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	audio, err := mpegts.ExtractAudio(data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: audio of the segment: %w", errNotFound, err)
+	}
+	return audio, nil
+}
