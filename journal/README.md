@@ -67,6 +67,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores
 - [small-pools](small-pools.md): pools with a few workers
 - [scheduler-assignment](scheduler-assignment.md): one scheduler per server, and transfers by measured time
+- [named-ladders](named-ladders.md): a ladder per window, audio without a worker, and costs by picture size
 - [line-order](line-order.md): the cut line's key, and a saturated server
 - [line-trend](line-trend.md): a trend measured by the controller alone, not kept
 - [false-claims](false-claims.md): workers that overstate their speed or slots
@@ -84,6 +85,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 
 ## Playback
 
+- [thumbnails](thumbnails.md): one more frame from an encode, in the memory of two servers
 - [url-scheme](url-scheme.md): URLs with room for broadcasts, tokens, holders and parts
 - [still-b-frames](still-b-frames.md): a still screen whose picture is a B-frame
 - [fallback-idr](fallback-idr.md): a fallback from a source without IDR pictures

@@ -17,7 +17,7 @@ Ladders per channel must wait for format 4, since an older server knows only the
 **Room for effort.** A line is an action, a pixel rate and a rank, and `demandTable` walks a list of steps with a saving each. Economy settings already start with the least watched channel.
 A slower preset is one more action before `ActionNone`, with its own work per group, and before both classes. The zero line must keep meaning normal effort: it is what a server has before its first directive.
 
-The cost model still learns one cost per ladder index, so different ladders share those factors.
+The cost model learns its costs [by picture size](named-ladders.md).
 
 ## A saturated server
 

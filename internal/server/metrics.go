@@ -51,11 +51,6 @@ func (s *server) registerMetrics() error {
 			Name: "sparecast_resource_usage", Help: "Used share of a resource that admission watches.", ConstLabels: prometheus.Labels{"resource": resource.String()},
 		}, func() float64 { return s.admission.GetUsage()[resource] })
 	}
-	ladder := promauto.With(s.metrics).NewGaugeVec(prometheus.GaugeOpts{
-		Name: "sparecast_ladder_index", Help: "Position of a rendition in the ladder; 0 is the lowest.",
-	}, []string{"rendition"})
-	for index, rendition := range s.config.Ladder {
-		ladder.WithLabelValues(rendition.Name).Set(float64(index))
-	}
+	s.metrics.MustRegister(ladderCollector{s})
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
@@ -52,4 +54,25 @@ func (s *server) convertOutcomes(merged mergedLadders, statistics shard.Statisti
 		})
 	}
 	return renditions
+}
+
+var ladderIndexDescription = prometheus.NewDesc("sparecast_ladder_index", "Position of a rendition in the first ladder with its name; 0 is the lowest.", []string{"rendition"}, nil)
+
+// ladderCollector follows the named ladders, so that the alerts include their lowest renditions.
+type ladderCollector struct{ server *server }
+
+func (ladderCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- ladderIndexDescription
+}
+
+func (c ladderCollector) Collect(samples chan<- prometheus.Metric) {
+	isListed := map[string]bool{}
+	for _, ladder := range append([]*media.NamedLadder{{Video: c.server.config.Ladder}}, c.server.registry.GetLadders()...) {
+		for index, rendition := range ladder.Video {
+			if !isListed[rendition.Name] {
+				isListed[rendition.Name] = true
+				samples <- prometheus.MustNewConstMetric(ladderIndexDescription, prometheus.GaugeValue, float64(index), rendition.Name)
+			}
+		}
+	}
 }

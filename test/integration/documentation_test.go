@@ -36,4 +36,5 @@ func TestDocumentedExamplesRun(t *testing.T) {
 	for _, expected := range []string{"live_", `"updated":1`, `"disabled":true`, "\nlobby\n", "0 created"} {
 		require.Contains(t, string(output), expected)
 	}
+	require.Contains(t, c.readFile(filepath.Join(c.directory, "directory.html")), `<img src="https://edge.example/hls/lobby/thumbnail.jpg" alt="lobby" title="Since 2`)
 }

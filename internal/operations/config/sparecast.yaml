@@ -41,7 +41,7 @@ encoder:
     # Computation per decoded source pixel, relative to an output pixel. Outputs of one encode share it.
     decode_cost: 0
 
-# 1 to 8 transcoded renditions, lowest first. Their names and order cannot change later.
+# The default ladder: 1 to 8 transcoded renditions, lowest first. Their names and order cannot change later; 'sparecast ladder' adds others.
 # The picture is scaled down to fit the size, and each side is rounded to the nearest even number. A source up to
 # 2% above the size and 10% above frame_rate counts as fitting. bitrate is in bit/s.
 ladder:

@@ -17,7 +17,7 @@ func (c *Controller) registerMetrics() {
 		func(s Status) float64 { return s.Demand })
 	addGauge("sparecast_cluster_admitted", "The part of the demand that is not shed.",
 		func(s Status) float64 { return s.Admitted })
-	addGauge("sparecast_cluster_cut_line_rendition", "Ladder index that the cut line runs through; 0 if nothing is shed.",
+	addGauge("sparecast_cluster_cut_line_rendition", "Index in the default ladder that the cut line runs through; 0 if nothing of it is shed.",
 		func(s Status) float64 { return float64(s.Line.FindRendition(c.options.Ladder)) })
 	addGauge("sparecast_cluster_economy_channels", "Live channels that are encoded with economy settings.",
 		func(s Status) float64 { return float64(s.EconomyChannelCount) })

@@ -1,0 +1,20 @@
+# Named ladders
+
+## Problem
+
+Every package named a rendition by its index in the one configured ladder. A site needs 1080p60 for some channels, only the lowest rendition for most, and audio alone.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What has a ladder | The window: its first record stores it. | The session, as before. A reconnect is a new session in the same playlists, and a player reads the variants once. That needed a second ladder for the previous session's open jobs, and allowed only equal names. |
+| A broadcast that starts within 5.5 s of a clean end | With other variants, its first segment waits for the end tag. A standby from before the end continues the window. | Continuing always would ignore the change for a whole broadcast. |
+| Who resolves a URL's rendition | The owner, in the window. | The origin knows only the channel's next ladder. |
+| Deleting a ladder that a channel names | 409. Each assignment writes one key that the deletion reads, so the two cannot both commit. | A silent return to the default. |
+| The cost model's key | Eight classes of picture size, whose first four are the default ladder's indexes. | The index: 1080p60 at index 1 would share its cost per pixel with 360p30. |
+| Audio only | The source's playlist with a prefix in each URI. The origin drops the video for each request. | A job and two stored copies, which could also be shed or late. |
+| Where it is listed | Last in `master.m3u8`, without `RESOLUTION` or a video codec. Not for Chromium's native player, which starts on the least `BANDWIDTH`. | An `EXT-X-MEDIA` group would make players fetch it beside the muxed audio. |
+| `max_bitrate` | Each segment against 1.1 times the limit plus one second's bits, in ingest, before anything is stored. | A mean over the window at the owner is tighter (1.14 times instead of 1.35), but a refused takeover would already have made the live stream yield. |

@@ -1,0 +1,25 @@
+# Thumbnails
+
+## Problem
+
+A directory page needs a picture of every live channel, at most 10 s old, for under 1% of the workers' CPU time.
+At 30,000 channels that is 7,500 pictures a second, which must cost the servers and etcd almost nothing.
+
+## Decisions
+
+Only the chosen options were built, so the others have no measurements.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who makes it | The encode that covers the end of a segment's lowest rendition: one more output of its pipeline. | A job of its own decodes again, for 0.11 core-seconds. That is 1.6% of a ladder. |
+| Which frame | The last of every segment, so the age is at most 4 s plus the 5.5 s of a job. A streamed job gives its first. | Every second segment, or a segment's first frame: up to 13.5 s. |
+| Who compresses | The worker, from RGBA. Both runners already had raw outputs, and the sandboxed process's bytes are never published. | FFmpeg's MJPEG encoder needs a third kind of output, and a conversion between two YUV matrices. |
+| How a worker is asked | A list beside the assignments, from protocol version 4. | Workers of 0.3.1 refuse a capability with another layout. |
+| How it is sent | Its own request after the results, without a retry. | In the results' request it would share their forwarding, hedges and deadline. |
+| Where it is kept | In the memory of two servers, by rendezvous hashing of the channel, in two zones if possible. | The object store: 15,000 more durable writes a second, and a commit for each reference. The owner's memory: lost with it. |
+| What a server checks | Size, dimensions, and that the file is one baseline JPEG image without metadata or trailing bytes. | A full decode of every picture. |
+| When it is shed | Before the first rendition of its class, but not at the economy step. | A broadcast's first two segments have one even then, or a cluster that is always short would show none. |
+
+The content is not verified. A wrong picture lasts until the next segment's, and a quarantined worker is refused.
+A picture that gets no successor is copied again when a holder changes, so it survives a rolling restart. It is lost if both holders fail within about 5 s, until the next segment that is not shed.
+A source that needs no rendition has no decode, and so no thumbnail.
