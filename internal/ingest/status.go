@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 // Warnings hold no measured value, so that the stored status changes rarely.
@@ -34,6 +35,11 @@ const (
 	warningStandardUpload = "low latency needs a stream, or segments with parts as from push, with an IDR keyframe at least every 4 s and at least 10 fps; these play in standard mode"
 	warningStandardFormat = "the broadcast began before every server was upgraded, so it plays in standard mode"
 )
+
+var obstacleWarnings = map[job.StreamObstacle]string{
+	job.ObstacleOldWorkers:  "low latency needs most workers on release 0.4 or later, so the stream plays in standard mode",
+	job.ObstacleSlowWorkers: "low latency needs faster workers for the highest rendition, so the stream plays in standard mode; give workers more slots, or use a smaller ladder",
+}
 
 // maxUnreportedSilence is what an encoder's restart causes in a segment.
 const maxUnreportedSilence = time.Second
@@ -82,6 +88,9 @@ func (m *inputMonitor) describeInput(protocol, serverName string, segment savedS
 		Protocol: protocol, Server: serverName, Format: segment.info.Format, Bitrate: computeBitrate(segment.size, segment.info.Duration),
 		KeyframeIntervalSeconds: roundToHundredths(segment.keyframes.duration.Seconds()), IsKeyframeIntervalMinimum: segment.keyframes.isMinimum,
 		SlowArrivalRate: roundToHundredths(m.arrivals.addSegment(segment)), Warnings: m.warnings,
+	}
+	if segment.receipt.Obstacle != job.NoObstacle {
+		segment.hasParts, segment.latencyWarning = false, obstacleWarnings[segment.receipt.Obstacle]
 	}
 	if status.LatencyMode = channel.LatencyStandard; segment.hasParts {
 		status.LatencyMode = channel.LatencyLow

@@ -84,7 +84,11 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	if startsWindow {
 		records = append(records, c.proposeWindow(&source)...)
 	}
-	return receipt, append(records, c.newSourceRecord(record, c.SelectLadder(&source).Video, now, selectJobs)), nil
+	records = append(records, c.newSourceRecord(record, c.SelectLadder(&source).Video, now, selectJobs))
+	if len(record.Parts) > 0 {
+		receipt.Obstacle = record.obstacle
+	}
+	return receipt, records, nil
 }
 
 // newSourceRecord adds the jobs and the deadline to the next segment.
@@ -101,7 +105,9 @@ func (c *Channel) newSourceRecord(record *sourceRecord, ladder media.Ladder, now
 func (c *Channel) selectOutputs(record *sourceRecord, ladder media.Ladder, selectJobs SelectFunc) {
 	if outputs := c.fitLadder(ladder, &record.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs, record.variants != nil)
-		if selection.NeedsWholeSegments {
+		previous := c.findSegment(c.GetNextSequence() - 1)
+		if selection.Obstacle == job.ObstacleOldWorkers || selection.Obstacle == job.ObstacleSlowWorkers && (c.hasEndTag() || previous == nil || previous.variants == nil) {
+			record.obstacle = selection.Obstacle
 			record.variants = nil
 		}
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))

@@ -23,7 +23,7 @@ const resultPartSize = 100
 
 func newOwnerWithPartJobs(t *testing.T) *owner {
 	o := newOwner(t)
-	o.canStream = true
+	o.obstacle = job.NoObstacle
 	o.openStream("a", channel.LatencyLow)
 	return o
 }
@@ -124,6 +124,40 @@ func TestGapLastsToTheEndOfTheGOPUnlessAnAttemptResumes(t *testing.T) {
 	} {
 		require.Equal(t, expected, o.describeEntry(0, rendition))
 	}
+}
+
+func TestObstacleGivesASegmentWholeJobs(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	for index, step := range []struct{ selected, expected job.StreamObstacle }{
+		{selected: job.ObstacleSlowWorkers, expected: job.ObstacleSlowWorkers},
+		{selected: job.NoObstacle, expected: job.NoObstacle},
+		{selected: job.ObstacleSlowWorkers, expected: job.NoObstacle}, // Its viewers have only the buffer for parts.
+		{selected: job.ObstacleOldWorkers, expected: job.ObstacleOldWorkers},
+		{selected: job.ObstacleSlowWorkers, expected: job.ObstacleSlowWorkers},
+	} {
+		if o.obstacle = step.selected; index > 0 {
+			o.save(o.newPartSource("a", int64(index), 1), 4)
+		}
+		receipt, err := o.upload(o.newPartSource("a", int64(index), 8), 4)
+		require.NoError(t, err)
+		require.Equal(t, step.expected, receipt.Obstacle, "segment %d", index)
+		_, hasFeed := o.GetFeed(int64(index))
+		require.Equal(t, []bool{step.expected == job.NoObstacle, step.expected != job.NoObstacle}, []bool{hasFeed, len(o.GetJobs(int64(index))) > 0})
+		o.advance(media.TargetDuration)
+	}
+}
+
+func TestLowestRenditionAndALateSourceExtendAPartsDeadline(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.save(o.newPartSource("a", 0, 8), 1)
+	require.NoError(t, o.offerParts(0, 0, 0, 8))
+	o.save(o.newPartSource("a", 1, 1), 1)
+	o.advance(2 * time.Second)
+	o.save(o.newPartSource("a", 1, 2), 1)
+	o.advance(job.LookaheadTimeout + job.LowestPartGrace - commitInterval)
+	o.requireVariantsAt(PartPosition{Sequence: 1})
+	o.advance(commitInterval)
+	o.requireVariantsAt(PartPosition{Sequence: 1, Index: 1})
 }
 
 func TestInvalidPartResultsAreRefused(t *testing.T) {
@@ -233,7 +267,9 @@ func requireStableParts(t *testing.T, c *Channel, rendition int, pieces map[stri
 func TestPartsAddLittleToTheLog(t *testing.T) {
 	measureSizes := func(mode channel.LatencyMode, hasPartJobs bool) (logSize, snapshotSize int) {
 		o := newOwner(t)
-		o.canStream, o.revision = hasPartJobs, 1<<30
+		if o.revision = 1 << 30; hasPartJobs {
+			o.obstacle = job.NoObstacle
+		}
 		o.openStream("rtmp-abcdefghijklmnopqrstuvwxyz", mode)
 		o.onRecord = func(record *Record) { logSize += len(wire.Append(nil, wire.LatestVersion, record)) - 1 }
 		completeRef := func(ref *object.Ref) {
@@ -266,7 +302,7 @@ func TestPartsAddLittleToTheLog(t *testing.T) {
 	standardLog, standardSnapshot := measureSizes(channel.LatencyStandard, false)
 	for hasPartJobs, maxFactor := range map[bool]int{false: 3, true: 8} {
 		logSize, snapshotSize := measureSizes(channel.LatencyLow, hasPartJobs)
-		t.Logf("HasPartJobs %t: %d bytes per segment and %d per snapshot; standard mode has %d and %d", hasPartJobs, logSize, snapshotSize, standardLog, standardSnapshot)
+		t.Logf("renditions with parts %t: %d bytes per segment and %d per snapshot; standard mode has %d and %d", hasPartJobs, logSize, snapshotSize, standardLog, standardSnapshot)
 		require.Less(t, logSize, maxFactor*standardLog)
 		require.Less(t, snapshotSize, 3*standardSnapshot)
 	}

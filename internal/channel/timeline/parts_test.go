@@ -49,7 +49,7 @@ func (o *owner) advanceAndSeal(duration time.Duration) {
 	for end := o.now + duration; o.now < end; o.advance(commitInterval) {
 		if o.IsSealing() {
 			o.commit([]Record{o.ProposeSeal(o.now, func([]media.Output, bool) job.Selection {
-				return job.Selection{Count: 4, NeedsWholeSegments: !o.canStream}
+				return job.Selection{Count: 4, Obstacle: o.obstacle}
 			})})
 		}
 	}

@@ -31,12 +31,12 @@ type owner struct {
 	revision      int64
 	commitLatency time.Duration // The test advances the clock by it.
 	onRecord      func(*Record)
-	canStream     bool // As the workers do.
+	obstacle      job.StreamObstacle
 }
 
 func newOwner(t require.TestingT) *owner {
 	settings := *testSettings
-	return &owner{Channel: NewChannel(&settings, 1), follower: NewChannel(&settings, 1), t: t, now: time.Hour}
+	return &owner{Channel: NewChannel(&settings, 1), follower: NewChannel(&settings, 1), t: t, now: time.Hour, obstacle: job.ObstacleOldWorkers}
 }
 
 func (o *owner) commit(records []Record) {
@@ -74,7 +74,7 @@ func (o *owner) newSource(broadcast string, index int64) Source {
 
 func (o *owner) upload(source Source, selectedCount int) (Receipt, error) {
 	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output, bool) job.Selection {
-		return job.Selection{Count: selectedCount, NeedsWholeSegments: !o.canStream}
+		return job.Selection{Count: selectedCount, Obstacle: o.obstacle}
 	})
 	o.commit(records)
 	return receipt, err

@@ -74,6 +74,7 @@ type sourceRecord struct {
 	date      int64 // Of the segment's start, in Unix nanoseconds, or 0.
 	// variants is set if the renditions have parts. A record only says so: Apply gives the segment its state.
 	variants *variantParts
+	obstacle job.StreamObstacle // Why they have none. It is not stored.
 }
 
 // CodeFields implements wire.Message.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -91,4 +92,6 @@ type Receipt struct {
 	IsAhead bool `json:",omitempty"`
 	// AcceptsParts is set if the broadcast has low latency.
 	AcceptsParts bool `json:",omitempty"`
+	// Obstacle is set for a complete segment with parts whose renditions have none.
+	Obstacle job.StreamObstacle `json:",omitempty"`
 }

@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,20 +91,18 @@ func (j *partJoiner) checkPictures(description encoder.PartDescription, video []
 	return checkVideoSize(description.Description, result, sumSizes(video))
 }
 
-// applyTimestamps replaces the worker's timestamps by the source's. If the part's boundary follows the reference of a
-// B-frame, the B-frame is the next part's first. The two then keep their PTS, which are those of the neighboring parts.
+// applyTimestamps gives the frames the source's DTS. They keep their PTS, within limits: a run of B-frames, of the
+// source or of the output, can span a part's boundary, so some are those of the neighboring parts.
 func (j *partJoiner) applyTimestamps(description encoder.PartDescription, video []media.Sample) error {
-	expected := j.source.selectTimestamps(j.frames, description.Output)
-	firstPTS, lastPTS := &expected.pts[0], &expected.pts[len(video)-1]
-	maxDistance := media.ConvertToTicks(2 * media.PartTargetDuration)
-	if pts := media.UnwrapTimestamp(video[len(video)-1].PTS, *lastPTS); pts > *lastPTS && pts-*lastPTS <= maxDistance {
-		*lastPTS = pts
+	expected, maxDistance := j.source.selectTimestamps(j.frames, description.Output), media.ConvertToTicks(media.MaxSegmentDuration)
+	minPTS, maxPTS := expected.pts[0]-maxDistance, expected.pts[len(video)-1]+maxDistance
+	for index := range video {
+		frame := &video[index]
+		frame.PTS = media.UnwrapTimestamp(frame.PTS, minPTS)
+		if frame.DTS = min(expected.dts[index], frame.PTS); frame.PTS < minPTS || frame.PTS > maxPTS || index > 0 && frame.DTS < video[index-1].DTS {
+			return fmt.Errorf("frame %d has PTS %d, expected %d to %d and none below an earlier frame's DTS", index, frame.PTS, minPTS, maxPTS)
+		}
 	}
-	if pts := media.UnwrapTimestamp(video[0].PTS, *firstPTS); pts < *firstPTS && pts >= expected.dts[0]-maxDistance && !video[0].IsKeyframe {
-		*firstPTS, expected.dts[0] = pts, min(pts, expected.dts[0])
-	}
-	if expected.apply(video); !slices.IsSortedFunc(video, func(a, b media.Sample) int { return cmp.Compare(a.DTS, b.DTS) }) {
-		return errReordering
-	}
+	h264.LimitDTSSteps(video)
 	return nil
 }

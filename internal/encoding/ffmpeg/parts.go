@@ -22,7 +22,7 @@ import (
 func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) error {
 	c := &partCutter{request: &request, outputs: make([]cutOutput, len(request.Outputs))}
 	video, err := c.readStart(ctx)
-	if err != nil || len(c.parts) == 0 {
+	if err != nil || video == nil {
 		return err
 	}
 	frames := make(chan media.Sample, mpegts.MaxFrameCount)
@@ -36,7 +36,7 @@ func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) 
 					return nil
 				}
 			}
-			if video, err = c.readPart(ctx); err != nil {
+			if _, video, err = c.readPart(ctx); err != nil {
 				return err
 			}
 		}
@@ -84,18 +84,26 @@ type cutOutput struct {
 	parameterSets []byte
 }
 
-// readStart returns the frames from the keyframe to the end of the first part that is encoded.
+// readStart returns the frames from the keyframe on, as soon as they show where the first encoded part starts.
+// That is after the previous part, unless the first part is there already or starts inside a run of B-frames.
 func (c *partCutter) readStart(ctx context.Context) (video []media.Sample, err error) {
 	for {
-		frames, err := c.readPart(ctx)
+		part, frames, err := c.readPart(ctx)
 		if err != nil || frames == nil {
 			return nil, err
 		}
-		if video = append(video, frames...); len(c.parts) == 0 {
+		video = append(video, frames...)
+		presented, prerollCount := slices.SortedFunc(slices.Values(video), media.ComparePTS), len(video)
+		switch {
+		case part.Index >= c.request.FirstIndex:
+			prerollCount -= len(frames)
+			c.startPTS, c.startIndex = presented[prerollCount].PTS, part.Frames.Start
+		case part.Index == c.request.FirstIndex-1 && len(c.request.Parts) == 0 && !mayLackFrames(presented, c.request.Info.FrameRate):
+			c.startPTS, c.startIndex = presented[prerollCount-1].PTS+1, part.Frames.End
+		default:
 			continue
 		}
-		c.startPTS, c.startIndex = slices.MinFunc(frames, media.ComparePTS).PTS, c.parts[0].Start
-		for index := len(video) - len(frames); index >= 0; index-- {
+		for index := min(prerollCount, len(video)-1); index >= 0; index-- {
 			if video[index].IsKeyframe {
 				video[index].Data = insertUnits(video[index].Data, collectParameterSets(video[:index]))
 				return video[index:], nil
@@ -105,14 +113,23 @@ func (c *partCutter) readStart(ctx context.Context) (video []media.Sample, err e
 	}
 }
 
-// readPart returns the next part's frames, or nil after the last.
-func (c *partCutter) readPart(ctx context.Context) ([]media.Sample, error) {
-	var part encoder.SourcePart
+// mayLackFrames reports whether a frame that follows in decode order could be presented among the last of presented.
+func mayLackFrames(presented []media.Sample, frameRate float64) bool {
+	for index := max(1, len(presented)-maxSourceReorderDepth); index < len(presented); index++ {
+		if float64(presented[index].PTS-presented[index-1].PTS) > 1.5*media.TicksPerSecond/frameRate {
+			return true
+		}
+	}
+	return false
+}
+
+// readPart returns the next part with its frames, or no frames after the last.
+func (c *partCutter) readPart(ctx context.Context) (part encoder.SourcePart, video []media.Sample, err error) {
 	var isOpen bool
 	select {
 	case part, isOpen = <-c.request.Parts:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return part, nil, ctx.Err()
 	}
 	c.mutex.Lock()
 	if c.activeAt = time.Now(); isOpen && part.Index >= c.request.FirstIndex {
@@ -120,11 +137,11 @@ func (c *partCutter) readPart(ctx context.Context) ([]media.Sample, error) {
 	}
 	c.mutex.Unlock()
 	if !isOpen {
-		return nil, nil
+		return part, nil, nil
 	}
 	stream, err := mpegts.Demux(part.Data)
 	if err != nil {
-		return nil, fmt.Errorf("%w: part %d: %w", encoder.ErrInput, part.Index, err)
+		return part, nil, fmt.Errorf("%w: part %d: %w", encoder.ErrInput, part.Index, err)
 	}
 	if first := stream.Video[0].DTS; c.lastDTS != nil {
 		for index, shift := 0, media.UnwrapTimestamp(first, *c.lastDTS)-first; index < len(stream.Video); index++ {
@@ -133,7 +150,7 @@ func (c *partCutter) readPart(ctx context.Context) ([]media.Sample, error) {
 		}
 	}
 	c.lastDTS = new(stream.Video[len(stream.Video)-1].DTS)
-	return stream.Video, nil
+	return part, stream.Video, nil
 }
 
 func (c *partCutter) writeFrame(outputIndex int, frame media.Sample) error {

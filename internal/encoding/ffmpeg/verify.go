@@ -60,6 +60,10 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
+	isAmongOwn := func(frame media.Sample) bool { return frame.PTS > source.presented[0].PTS }
+	if len(sample.PartSizes) > 0 && slices.ContainsFunc(source.frames[:len(source.frames)-len(source.presented)], isAmongOwn) {
+		return errors.New("parts start inside a run of B-frames, so their first pictures are not the result's")
+	}
 	expected, err := e.decodeThumbnails(ctx, source, findSourceFrames(window, output), output)
 	if err != nil {
 		return fmt.Errorf("source: %w", err)

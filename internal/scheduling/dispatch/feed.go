@@ -194,16 +194,14 @@ func (d *Dispatcher) readPart(ctx context.Context, part *sourcePart, use func(en
 	return use(read)
 }
 
-// findDecodingStart returns the index of the part with the last keyframe that does not follow the start of parts[index].
-func findDecodingStart(info *media.SegmentInfo, parts []sourcePart, index int) int {
+// findDecodingStart returns the index of the part with the last keyframe that does not follow the start of the part
+// at firstIndex, which may be the one after parts.
+func findDecodingStart(info *media.SegmentInfo, parts []sourcePart, firstIndex int) int {
 	keyframe := 0
 	for _, other := range info.Keyframes {
-		if int(other) <= parts[index].Frames.Start {
+		if firstIndex > 0 && int(other) <= parts[firstIndex-1].Frames.End {
 			keyframe = max(keyframe, int(other))
 		}
 	}
-	for parts[index].Frames.Start > keyframe {
-		index--
-	}
-	return index
+	return slices.IndexFunc(parts, func(part sourcePart) bool { return keyframe < part.Frames.End })
 }

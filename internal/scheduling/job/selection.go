@@ -20,6 +20,19 @@ type Selection struct {
 	IsProtected bool
 	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.
 	Extension time.Duration
-	// NeedsWholeSegments gives a segment with parts ordinary jobs, because the workers cannot run a Stream.
-	NeedsWholeSegments bool
+	// Obstacle says why the workers cannot deliver the segment's renditions as parts.
+	Obstacle StreamObstacle
 }
+
+// StreamObstacle gives a segment with parts the jobs of a whole segment. Only its source then has low latency.
+type StreamObstacle uint8
+
+// The obstacles.
+const (
+	NoObstacle StreamObstacle = iota
+	// ObstacleOldWorkers says that most workers have a release without streams.
+	ObstacleOldWorkers
+	// ObstacleSlowWorkers says that the highest rendition would miss its parts. It does not apply to a segment that follows one
+	// whose renditions have parts: the longer delay would stall all viewers, and the lower renditions are in time.
+	ObstacleSlowWorkers
+)

@@ -37,7 +37,7 @@ type feed struct {
 	streams  []*stream
 	// settled and missing are by ladder index. missing includes the parts that are not saved.
 	settled, missing [media.MaxRenditionCount]partMask
-	// pending jobs miss a saved part.
+	// pending jobs miss a part that is due.
 	pending job.RenditionSet
 	// overdueCount is the number of leading parts that no result can reach in time.
 	overdueCount int
@@ -108,6 +108,12 @@ func (f *feed) getCutoff(index int, renditions job.RenditionSet) time.Duration {
 	return cutoff
 }
 
+// isDue reports whether a missing part needs its stream now. One inside a GOP is leased a part early, to decode its preroll meanwhile.
+func (s *Scheduler) isDue(f *feed, index int) bool {
+	return index < len(f.Parts) || index == len(f.Parts) && !f.IsComplete && s.now-f.fedAt < job.PartResultTimeout &&
+		s.model.costs[decodeIndex] > minEncodeCost && f.estimatePreroll(index) > cutSeconds
+}
+
 // updateFeed derives the missing parts again. Every change to a feed or its streams ends with a call to it.
 func (s *Scheduler) updateFeed(f *feed) {
 	f.pending = 0
@@ -118,7 +124,7 @@ func (s *Scheduler) updateFeed(f *feed) {
 				missing &^= newPartMask(st.nextIndex, st.EndIndex)
 			}
 		}
-		if f.missing[rendition] = missing; missing.getFirst() < len(f.Parts) && f.lostCount < maxLostStreamCount {
+		if f.missing[rendition] = missing; s.isDue(f, missing.getFirst()) && f.lostCount < maxLostStreamCount {
 			f.pending |= job.NewRenditionSet(rendition)
 		}
 	}
@@ -202,6 +208,7 @@ func (f *feed) estimatePreroll(index int) float64 {
 
 // addFeedLoad adds the jobs with parts to a load.
 func (s *Scheduler) addFeedLoad(load *Load) {
+	load.Streams = s.measureStreamSupply()
 	for _, f := range s.feedList {
 		if !f.IsComplete {
 			load.OpenJobCount += len(f.Outputs)

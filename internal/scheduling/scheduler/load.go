@@ -38,7 +38,8 @@ type Load struct {
 	// Efficiency is the useful share of the work that slots do. It is 0 until a worker has been measured.
 	Efficiency float64 `json:"efficiency,omitempty"`
 	// Pools has the measured pools that have usable workers.
-	Pools map[string]PoolEstimate `json:"pools,omitempty"`
+	Pools   map[string]PoolEstimate `json:"pools,omitempty"`
+	Streams StreamSupply            `json:"streams,omitzero"`
 
 	WorkerCount     int `json:"worker_count"`
 	BusyWorkerCount int `json:"busy_worker_count"`

@@ -100,12 +100,13 @@ type Scheduler struct {
 	// inherited holds the attempts that workers brought from another server.
 	inherited map[job.SegmentID][]*attempt
 
-	feeds        map[job.SegmentID]*feed
-	feedList     []*feed // In order of arrival.
-	feedQueue    []*feed // Has all with a pending job.
-	streams      map[job.StreamID]*stream
-	lastStreamID job.StreamID
-	streamCursor int // In workers.
+	feeds         map[job.SegmentID]*feed
+	feedList      []*feed // In order of arrival.
+	feedQueue     []*feed // Has all with a pending job.
+	streams       map[job.StreamID]*stream
+	lastStreamID  job.StreamID
+	streamCursor  int  // In workers.
+	hasOldWorkers bool // As in StreamSupply.
 
 	model      costModel
 	transfers  []transfer

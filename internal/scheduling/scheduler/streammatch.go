@@ -89,18 +89,23 @@ func (s *Scheduler) matchFeed(f *feed, b *budget) bool {
 		best = selectPlan(best, s.planStream(f, run, w))
 	}
 	b.spendSteps(sizingSteps * max(1, len(candidates)))
+	if best.worker != nil {
+		s.startStream(f, &best)
+		return true
+	} else if run.FirstIndex == len(f.Parts) {
+		return false
+	}
 	waitTime := f.getCutoff(run.FirstIndex, job.NewRenditionSet(lowest)) - s.now
-	if best.worker == nil && waitTime < minPartWait && (lowest > 0 || len(candidates) > 0 || waitTime < s.tuning.DeadlineMargin) {
+	if waitTime < minPartWait && (lowest > 0 || len(candidates) > 0 || waitTime < s.tuning.DeadlineMargin) {
 		s.abandonPart(f, lowest, run.FirstIndex)
 		s.updateFeed(f)
 		return true
 	}
 	// The estimates may be wrong, and only an attempt corrects them.
-	if run.Renditions = job.NewRenditionSet(lowest); best.worker == nil {
-		for _, w := range candidates {
-			if lowest == 0 || !w.isMeasured() && len(w.attempts)+len(w.streams) == 0 {
-				best = selectPlan(best, s.planRenditions(f, run, w, maxJobLifetime))
-			}
+	run.Renditions = job.NewRenditionSet(lowest)
+	for _, w := range candidates {
+		if lowest == 0 || !w.isMeasured() && len(w.attempts)+len(w.streams) == 0 {
+			best = selectPlan(best, s.planRenditions(f, run, w, maxJobLifetime))
 		}
 	}
 	if best.worker != nil {

@@ -19,9 +19,10 @@ type Assignment struct {
 	Server cluster.ServerID `json:"server"`
 	// IsSole is set if Server schedules the jobs of all servers, its own included, because the pool is too small to divide.
 	IsSole bool `json:"sole,omitempty"`
-	// Costs and SlotSpeed are those of Server's Load, which give demand the same unit as capacity.
-	Costs     scheduler.Costs `json:"cost_model"`
-	SlotSpeed float64         `json:"slot_speed"`
+	// Costs, SlotSpeed and Streams are those of Server's Load, which give demand the same unit as capacity.
+	Costs     scheduler.Costs        `json:"cost_model"`
+	SlotSpeed float64                `json:"slot_speed"`
+	Streams   scheduler.StreamSupply `json:"streams,omitzero"`
 }
 
 // assignSchedulers sets the scheduler of each server of a divided pool. It keeps one that has workers, because a change repeats jobs.
@@ -73,7 +74,7 @@ func (c *Controller) describeAssignment(directive *Directive, server *serverStat
 		}
 	}
 	if assigned != nil {
-		directive.Scheduler = Assignment{Server: assigned.Server, IsSole: c.soleScheduler != 0, Costs: assigned.Load.Costs, SlotSpeed: assigned.Load.SlotSpeed}
+		directive.Scheduler = Assignment{Server: assigned.Server, IsSole: c.soleScheduler != 0, Costs: assigned.Load.Costs, SlotSpeed: assigned.Load.SlotSpeed, Streams: assigned.Load.Streams}
 		directive.SuspendedChannels = assigned.Load.SuspendedChannels
 	}
 }

@@ -110,7 +110,7 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder
 	c.info, c.outputs, c.pixelRates = info, append(c.outputs[:0], outputs...), ListPixelRates(ladder)[:len(outputs)]
 	c.slowWork = t.estimateSlowWork(c, isStreamed)
 	selection := t.applyLine(t.GetLine(), c)
-	selection.Extension = t.computeExtension(c)
+	selection.Extension, selection.Obstacle = t.computeExtension(c), t.load.FindStreamObstacle(&info, outputs)
 	return selection
 }
 
@@ -171,7 +171,7 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, conditio
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 
 	if t.scheduler.Server != self && t.scheduler.Costs != (scheduler.Costs{}) {
-		load.Costs, load.SlotSpeed = t.scheduler.Costs, t.scheduler.SlotSpeed
+		load.Costs, load.SlotSpeed, load.Streams = t.scheduler.Costs, t.scheduler.SlotSpeed, t.scheduler.Streams
 	}
 	t.load = load
 	report := Report{Server: self, Condition: condition, Load: load, Line: t.line, SlowLine: t.slowLine, Scheduler: t.scheduler, ChannelCount: len(t.channels)}
