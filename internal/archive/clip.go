@@ -98,8 +98,10 @@ func (s *Service) CreateClip(ctx context.Context, target channel.Channel, reques
 		return Summary{}, err
 	case s.options.Bucket == nil:
 		return Summary{}, fmt.Errorf("%w: clips need an archive; set archive.url on every server", ErrConflict)
+	case s.options.Format.GetVersion() < recording.MinVersion:
+		return Summary{}, fmt.Errorf("%w: clips need format version %d; upgrade every server first", ErrConflict, recording.MinVersion)
 	case target.Disabled:
-		return Summary{}, fmt.Errorf("%w: channel %q is banned; export its evidence instead", ErrConflict, target.Name)
+		return Summary{}, newBannedError(target.Name)
 	}
 	var selected selection
 	if parentID == 0 {
@@ -127,11 +129,17 @@ func (s *Service) CreateClip(ctx context.Context, target channel.Channel, reques
 	if err := s.saveSelection(ctx, &item, &selected); err != nil {
 		return Summary{}, err
 	}
-	// A deletion of the parent has missed this clip if it came between the selection and the item.
+	// A deletion of the parent or a ban has missed this clip if it came between the selection and the item.
 	if parent := s.catalog.FindItem(parentID); parent != nil && parent.DeletedAt != 0 {
 		return Summary{}, errors.Join(newMissingItemError(parentID), s.markDeleted(ctx, item.ID))
+	} else if current, _ := s.options.Registry.GetChannel(target.ID); current.Disabled || current.BanEndRevision != target.BanEndRevision {
+		return Summary{}, errors.Join(newBannedError(target.Name), s.markDeleted(ctx, item.ID))
 	}
 	return summarizeItem(&item), nil
+}
+
+func newBannedError(name string) error {
+	return fmt.Errorf("%w: channel %q is banned; export its evidence instead", ErrConflict, name)
 }
 
 // selectLiveWindow also returns the recording that has the newest segment, or 0.

@@ -147,11 +147,13 @@ func (s *Service) openStoredFile(ctx context.Context, key, contentType string) (
 	return origin.ArchivedFile{Content: &seekableFile{open: open, body: body, size: size}, Size: size, ContentType: contentType, Tag: formatTag(key)}, nil
 }
 
-// seekableFile sends another request only for a read that does not continue the previous one.
+// seekableFile sends another request only for a read that does not continue the previous one,
+// or if a response has broken off: the archive and the spool do not wait long for a slow viewer.
 type seekableFile struct {
 	open                     func(offset int64) (io.ReadCloser, error)
 	body                     io.ReadCloser
 	size, offset, bodyOffset int64
+	hasProgressed            bool // Since the last failure.
 }
 
 func (f *seekableFile) Seek(offset int64, whence int) (int64, error) {
@@ -169,7 +171,10 @@ func (f *seekableFile) Read(buffer []byte) (int, error) {
 		f.body, f.bodyOffset = body, f.offset
 	}
 	count, err := f.body.Read(buffer)
-	f.offset, f.bodyOffset = f.offset+int64(count), f.offset+int64(count)
+	f.offset, f.bodyOffset, f.hasProgressed = f.offset+int64(count), f.offset+int64(count), f.hasProgressed || count > 0
+	if err != nil && f.offset < f.size && f.hasProgressed {
+		f.bodyOffset, f.hasProgressed, err = -1, false, nil
+	}
 	return count, err
 }
 

@@ -193,7 +193,9 @@ func (r *recorder) advancePage(state recording.Recording) {
 		return
 	}
 	isLast := state.IsComplete() && doneCount == len(state.Pending)
-	isOverdue := monotonic.Now()-r.uploads[state.Pending[0].Sequence].doneAt >= checkpointInterval
+	// Inherited segments have waited for an unknown time, and owners that change often must not postpone their page for ever.
+	oldest := state.Pending[0].Sequence
+	isOverdue := oldest < r.inheritedSequence || monotonic.Now()-r.uploads[oldest].doneAt >= checkpointInterval
 	if !isLast && !isOverdue && state.EstimatePendingSize() < recording.MaxPendingSize/4 {
 		return
 	}

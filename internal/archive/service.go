@@ -27,6 +27,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -84,6 +85,7 @@ type Options struct {
 	Registry    Registry
 	IsExpired   func(object.Key) bool // In the live store.
 	GetRevision func() int64
+	Format      *wire.Format
 	PeerClient  *http.Client
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer

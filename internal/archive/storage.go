@@ -29,8 +29,6 @@ const (
 	fullSpoolDelay = timing.Failover
 	// spoolUploadCount files at a time leave the spool. With 100 ms each, that is ten times what one server records.
 	spoolUploadCount = 16
-	// probeKey is no key of an item, because no channel's name starts with a dot.
-	probeKey = ".probe/probe"
 )
 
 // errUnavailable is all that a viewer learns about a failure of the storage.
@@ -172,9 +170,12 @@ func (s *storage) readFile(ctx context.Context, key string) ([]byte, error) {
 
 // runSpoolUploads moves this server's copies to the bucket, and finds out when that works again.
 func (s *Service) runSpoolUploads(ctx context.Context) {
+	if s.options.Bucket != nil {
+		s.probeBucket(ctx) // Wrong credentials show before the first recording.
+	}
 	monotonic.Repeat(ctx, timing.Failure, func() {
 		if s.storage.failure.Load() != nil {
-			_ = s.storage.putInBucket(ctx, probeKey, []byte("probe")) // It records the outcome.
+			s.probeBucket(ctx)
 		}
 		// An item precedes its files, so one that the catalog lacks after this list was purged.
 		keys := s.options.Spool.ListLocalKeys()
@@ -196,6 +197,20 @@ func (s *Service) runSpoolUploads(ctx context.Context) {
 			s.options.Logger.Debug("uploading a spooled file failed", "error", err)
 		}
 	})
+}
+
+// probeBucket sets or clears the storage's failure. No channel's name starts with a dot.
+func (s *Service) probeBucket(ctx context.Context) {
+	view, _ := s.options.Membership.GetView()
+	directory := ".probe-" + view.Self.String()
+	if s.storage.putInBucket(ctx, directory+"/probe", []byte("probe")) != nil {
+		return
+	}
+	deleteCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := s.options.Bucket.DeleteDirectory(deleteCtx, directory); err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("deleting from the archive failed; purging needs the rights to list and delete objects", "error", err)
+	}
 }
 
 func (s *storage) uploadSpooledFile(ctx context.Context, key string) error {

@@ -23,7 +23,7 @@ func (s *server) buildArchive() (err error) {
 		// An MP4 file is built from a copy of the source, so clips take at most half of the heap.
 		MaxUploadBytes: s.capacity.bufferBytes / 8, MaxClipBytes: min(maxClipBytes, s.capacity.heapBytes/4),
 		Store: s.metadata, Membership: s.membership, Shards: s.shards, Owners: s.router, Registry: s.registry,
-		IsExpired: s.replica.IsExpired, GetRevision: s.membership.GetRevision, PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
+		Format: &s.format, IsExpired: s.replica.IsExpired, GetRevision: s.membership.GetRevision, PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
 	}
 	if s.config.Archive.URL != "" && !s.config.MetadataOnly {
 		location, err := bucket.ParseURL(s.config.Archive.URL)
@@ -39,7 +39,7 @@ func (s *server) buildArchive() (err error) {
 		return fmt.Errorf("open the spool: %w", err)
 	}
 	s.spool, err = spool.Open(spool.Options{
-		Directory: directory, MaxMemoryBytes: s.capacity.bufferBytes / 8, Membership: s.membership, Client: s.credentials.NewDataClient(), Logger: s.logger,
+		Directory: directory, MaxMemoryBytes: s.capacity.bufferBytes / 16, Membership: s.membership, Client: s.credentials.NewDataClient(), Logger: s.logger,
 		GetQuota: func() int64 {
 			_, quota, _ := s.divideDisk() // It is 0 until the filesystem has reported its space.
 			return quota

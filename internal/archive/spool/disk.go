@@ -40,11 +40,12 @@ type fileState struct {
 
 // disk holds this server's copies.
 type disk struct {
-	directory      vfs.Directory
-	getQuota       func() int64
-	memory         *semaphore.Weighted
-	maxMemoryBytes int64
-	directorySyncs *batch.Group[struct{}, struct{}]
+	directory vfs.Directory
+	getQuota  func() int64
+	// Reads have their own memory, which a slow viewer may hold.
+	readMemory, writeMemory *semaphore.Weighted
+	maxMemoryBytes          int64
+	directorySyncs          *batch.Group[struct{}, struct{}]
 
 	mutex     sync.Mutex
 	files     map[string]fileState // By key.
@@ -54,7 +55,7 @@ type disk struct {
 func openDisk(options Options) (*disk, error) {
 	d := &disk{
 		directory: options.Directory, getQuota: options.GetQuota, files: map[string]fileState{},
-		memory: semaphore.NewWeighted(options.MaxMemoryBytes), maxMemoryBytes: options.MaxMemoryBytes,
+		readMemory: semaphore.NewWeighted(options.MaxMemoryBytes), writeMemory: semaphore.NewWeighted(options.MaxMemoryBytes), maxMemoryBytes: options.MaxMemoryBytes,
 	}
 	d.directorySyncs = batch.NewGroup(timing.Tick, timing.Failure, func([]struct{}) ([]struct{}, error) { return make([]struct{}, 1), d.directory.Sync() })
 	names, err := d.directory.ListNames()
@@ -88,11 +89,11 @@ func (d *disk) useFile(name string, use func(vfs.File) error) error {
 }
 
 // useMemory lends aligned memory. A file that exceeds the limit takes all of it.
-func (d *disk) useMemory(ctx context.Context, size int64, use func(memory []byte) error) error {
-	if err := d.memory.Acquire(ctx, min(size, d.maxMemoryBytes)); err != nil {
+func (d *disk) useMemory(ctx context.Context, limit *semaphore.Weighted, size int64, use func(memory []byte) error) error {
+	if err := limit.Acquire(ctx, min(size, d.maxMemoryBytes)); err != nil {
 		return err
 	}
-	defer d.memory.Release(min(size, d.maxMemoryBytes))
+	defer limit.Release(min(size, d.maxMemoryBytes))
 	memory, err := buffer.MapMemory(int(size))
 	if err != nil {
 		return err
@@ -130,7 +131,7 @@ func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, conten
 		return err
 	}
 	temporaryName := temporaryPrefix + rand.Text()
-	err := d.useMemory(ctx, size, func(memory []byte) error {
+	err := d.useMemory(ctx, d.writeMemory, size, func(memory []byte) error {
 		if _, err := io.ReadFull(body, memory[:contentSize]); err != nil || object.ComputeChecksum(memory[:contentSize]) != checksum {
 			return cmp.Or(err, fmt.Errorf("body does not have checksum %x", checksum))
 		}
@@ -161,7 +162,7 @@ func (d *disk) readFile(ctx context.Context, key string, use func(content []byte
 	if !exists {
 		return ErrNotFound
 	}
-	return d.useMemory(ctx, max(state.size, buffer.Alignment), func(memory []byte) error {
+	return d.useMemory(ctx, d.readMemory, max(state.size, buffer.Alignment), func(memory []byte) error {
 		err := d.useFile(formatFileName(key), func(file vfs.File) error {
 			_, err := file.ReadAt(memory, 0)
 			return err

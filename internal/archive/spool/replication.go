@@ -232,14 +232,6 @@ func (s *Spool) repairFile(ctx context.Context, view *cluster.View, key string, 
 		return spread, nil
 	}
 	return addCopies(spread, targets, func(t target) error {
-		var content []byte // The copy frees this server's memory for a peer that repairs in the other direction.
-		err := s.disk.readFile(ctx, key, func(lent []byte) error {
-			content = slices.Clone(lent)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		return s.putCopy(ctx, t, key, content, false)
+		return s.disk.readFile(ctx, key, func(content []byte) error { return s.putCopy(ctx, t, key, content, false) })
 	})
 }

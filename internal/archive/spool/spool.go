@@ -40,7 +40,7 @@ type Options struct {
 	Directory vfs.Directory
 	// GetQuota returns the bytes that this server's copies may take.
 	GetQuota func() int64
-	// MaxMemoryBytes bounds the files that are being written and read.
+	// MaxMemoryBytes bounds the files that are being written, and again those that are being read.
 	MaxMemoryBytes int64
 	Membership     cluster.Membership
 	Client         *http.Client // Reaches the peer routes of every server, this one too.
