@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,9 +14,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
+
+const segmentType = "video/mp2t"
 
 func formatURL(item *catalog.Item, fileName string) string {
 	return hls.FormatRecordingURL(item.ChannelName, item.ID.String(), fileName)
@@ -29,17 +34,17 @@ func isVisible(item *catalog.Item, target *channel.Channel) bool {
 }
 
 // OpenFile implements origin.Archive.
-func (s *Service) OpenFile(ctx context.Context, target channel.Channel, path string) (origin.ArchivedFile, error) {
-	file, err := s.openViewerFile(ctx, &target, path)
+func (s *Service) OpenFile(ctx context.Context, target channel.Channel, path string, omitsAudio bool) (origin.ArchivedFile, error) {
+	file, err := s.openViewerFile(ctx, &target, path, omitsAudio)
 	if errors.Is(err, ErrNotFound) {
 		err = origin.NewNotFoundError(strings.TrimPrefix(err.Error(), ErrNotFound.Error()+": "))
 	}
 	return file, err
 }
 
-func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, path string) (file origin.ArchivedFile, err error) {
+func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, path string, omitsAudio bool) (file origin.ArchivedFile, err error) {
 	if path == hls.RewindFileName {
-		return s.openRewindPlaylist(ctx, target)
+		return s.openRewindPlaylist(ctx, target, omitsAudio)
 	}
 	idText, path, _ := strings.Cut(strings.TrimPrefix(path, hls.RecordingPrefix), "/")
 	var id recording.ID
@@ -67,7 +72,7 @@ func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, p
 	case err != nil:
 		return file, err
 	case path == hls.MultivariantFileName:
-		return origin.ArchivedFile{Playlist: playlist.RenderMultivariant("")}, nil
+		return origin.ArchivedFile{Playlist: playlist.RenderMultivariant("", omitsAudio)}, nil
 	case !playlist.HasTrack(directory):
 		return file, fmt.Errorf("%w: %s has no rendition %.40q", ErrNotFound, id, directory)
 	}
@@ -91,7 +96,7 @@ func (s *Service) waitForPlaylist(ctx context.Context, item *catalog.Item) (*rec
 	}
 }
 
-func (s *Service) openRewindPlaylist(ctx context.Context, target *channel.Channel) (file origin.ArchivedFile, err error) {
+func (s *Service) openRewindPlaylist(ctx context.Context, target *channel.Channel, omitsAudio bool) (file origin.ArchivedFile, err error) {
 	errNotRecorded := fmt.Errorf("no recording is in progress: the channel is not recorded, or the %w", shard.ErrOffline)
 	if !target.Record {
 		return file, errNotRecorded
@@ -108,7 +113,7 @@ func (s *Service) openRewindPlaylist(ctx context.Context, target *channel.Channe
 		return file, errNotRecorded
 	}
 	playlist := recording.Playlist{Date: state.Date, Variants: state.Variants}
-	return origin.ArchivedFile{Playlist: playlist.RenderMultivariant(hls.RecordingPrefix + state.ID.String() + "/")}, nil
+	return origin.ArchivedFile{Playlist: playlist.RenderMultivariant(hls.RecordingPrefix+state.ID.String()+"/", omitsAudio)}, nil
 }
 
 func (s *Service) openSegment(ctx context.Context, item *catalog.Item, name string) (file origin.ArchivedFile, err error) {
@@ -116,21 +121,46 @@ func (s *Service) openSegment(ctx context.Context, item *catalog.Item, name stri
 	if err != nil {
 		return file, err
 	}
-	sequence, trackName, isValid := recording.ParseFileName(name)
+	storedName, isAudio := strings.CutPrefix(name, hls.AudioPrefix)
+	sequence, trackName, isValid := recording.ParseFileName(storedName)
 	entry, err := s.findEntry(ctx, x, sequence)
 	if err != nil {
 		return file, err
 	}
-	if !isValid || entry == nil || entry.FindTrack(trackName) < 0 || !entry.Tracks[entry.FindTrack(trackName)].HasFile() {
+	if !isValid || entry == nil || entry.FindTrack(trackName) < 0 || !entry.Tracks[entry.FindTrack(trackName)].HasFile() || isAudio && trackName != media.SourceName {
 		return file, fmt.Errorf("%w: %s has no segment %.80q", ErrNotFound, item.ID, name)
 	}
 	key := formatFileKey(item, sequence, trackName)
-	if liveName := x.findLiveName(sequence, trackName); liveName != "" {
+	if isAudio {
+		audio, err := s.extractAudio(ctx, x, sequence)
+		content := &seekableFile{body: io.NopCloser(bytes.NewReader(audio)), size: int64(len(audio)), open: func(offset int64) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(audio[offset:])), nil
+		}}
+		return origin.ArchivedFile{Content: content, Size: content.size, ContentType: segmentType, Tag: hls.AudioPrefix + formatTag(key)}, err
+	} else if liveName := x.findLiveName(sequence, trackName); liveName != "" {
 		return origin.ArchivedFile{LiveName: liveName, Tag: formatTag(key), OpenExpired: func() (origin.ArchivedFile, error) {
-			return s.openStoredFile(ctx, key, "video/mp2t")
+			return s.openStoredFile(ctx, key, segmentType)
 		}}, nil
 	}
-	return s.openStoredFile(ctx, key, "video/mp2t")
+	return s.openStoredFile(ctx, key, segmentType)
+}
+
+// extractAudio reads a whole source, so only a few calls run at once.
+func (s *Service) extractAudio(ctx context.Context, x *index, sequence int64) ([]byte, error) {
+	if err := s.audioSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.audioSlots.Release(1)
+	content, err := s.readMedia(ctx, x, sequence, media.SourceName)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Release()
+	audio, err := mpegts.ExtractAudio(content.Bytes())
+	if err != nil {
+		return nil, fmt.Errorf("%w: audio of the segment: %w", ErrNotFound, err)
+	}
+	return audio, nil
 }
 
 func formatTag(key string) string { return strings.ReplaceAll(key, "/", "-") }

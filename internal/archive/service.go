@@ -32,8 +32,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-// cachedPageCount pages take about 50 MB if all are full.
-const cachedPageCount = 1024
+const (
+	// cachedPageCount pages take about 50 MB if all are full.
+	cachedPageCount = 1024
+	audioSlotCount  = 8
+)
 
 // Errors that the APIs report with a status of their own.
 var (
@@ -100,6 +103,7 @@ type Service struct {
 	pages       *lru.Cache[uint64, *recording.Page] // By checksum.
 	uploadBytes *semaphore.Weighted
 	clipBytes   *semaphore.Weighted
+	audioSlots  *semaphore.Weighted
 
 	recordingCount atomic.Int64
 }
@@ -112,6 +116,7 @@ func New(options Options) (*Service, error) {
 	s := &Service{
 		options: options, catalog: catalog.New(options.Store, options.Logger),
 		uploadBytes: semaphore.NewWeighted(options.MaxUploadBytes), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
+		audioSlots: semaphore.NewWeighted(audioSlotCount),
 	}
 	s.pages, _ = lru.New[uint64, *recording.Page](cachedPageCount) // It fails only for a size below 1.
 	s.metrics = newMetrics(s)

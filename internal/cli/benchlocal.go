@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
 const benchStartTimeout = time.Minute
@@ -81,18 +84,28 @@ func (f *benchLocalFlags) runWithCluster(ctx context.Context, binary string, opt
 			fmt.Fprintln(options.Output, "The servers' logs are in", directory)
 		}
 	}()
+	archiveDirectory, err := filepath.Abs(filepath.Join(directory, "archive"))
+	if err != nil {
+		return err
+	}
 	startCtx, cancel := context.WithTimeout(ctx, benchStartTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(startCtx, localcluster.Options{
 		Binary: binary, Directory: directory, ServerCount: f.serverCount, TLS: f.usesTLS, Partitionable: bench.NeedsPartitions(options.Plan),
-		ConfigureServer: func(_ int, configuration *config.Config) { _ = f.configureServer(configuration) }, // buildConfig has checked it.
-		GetServerCPUs:   func(index int) []int { return cpuSets[index%len(cpuSets)] },
+		ConfigureServer: func(_ int, configuration *config.Config) {
+			if slices.ContainsFunc(options.Plan.Channels, func(c scenario.Channel) bool { return c.IsRecorded }) {
+				configuration.Archive.URL = config.FormatDirectoryURL(archiveDirectory)
+			}
+			_ = f.configureServer(configuration) // buildConfig has checked it.
+		},
+		GetServerCPUs: func(index int) []int { return cpuSets[index%len(cpuSets)] },
 	})
 	if err != nil {
 		return err
 	}
 	defer func() {
 		cluster.Close()
+		err = errors.Join(err, os.RemoveAll(archiveDirectory))
 		for _, server := range cluster.GetServers() {
 			err = errors.Join(err, server.Wipe())
 		}

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -221,8 +222,8 @@ func TestSpoolCoversAnOutageOfTheArchiveAndTheLossOfDisks(t *testing.T) {
 
 func TestFullSpoolGivesAMarkedGap(t *testing.T) {
 	t.Parallel()
-	// A segment takes 12 KiB, so each server has room for 20 of them, and for a few pages.
-	testWithArchive(t, Options{Configure: func(c *config.Config) { c.Retention, c.Archive.SpoolLimit = time.Second, 256<<10 }}, func(t *testing.T, a *archiveCluster) {
+	// A segment takes 12 KiB, so each server has room for 10 of them. The last ten get only one copy.
+	testWithArchive(t, Options{Configure: func(c *config.Config) { c.Retention, c.Archive.SpoolLimit = time.Second, 128<<10 }}, func(t *testing.T, a *archiveCluster) {
 		const segmentCount = 54
 		a.setRecord(true)
 		a.s3.IsRefusing.Store(true)
@@ -235,11 +236,15 @@ func TestFullSpoolGivesAMarkedGap(t *testing.T) {
 		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
 
 		contents := a.fetchSegments(getTrackPath(ready, "source"))
-		first, lostCount := slices.Index(contents, ""), int(ready.GapSeconds/4)
-		require.True(t, first >= 19 && lostCount > 0, "the gap has %d segments from index %d", lostCount, first)
-		expected := slices.Clone(a.saved)
-		clear(expected[first : first+lostCount])
+		expected, lostCount := slices.Clone(a.saved), 0
+		for index := 10; index < segmentCount-20; index++ { // The first fit into the spool, and the last had not expired.
+			if contents[index] == "" {
+				expected[index], lostCount = "", lostCount+1
+			}
+		}
 		a.requireSources(ready, expected)
+		require.Positive(t, lostCount)
+		require.EqualValues(t, 4*lostCount, ready.GapSeconds)
 		require.Equal(t, lostCount, strings.Count(a.fetchOK(getTrackPath(ready, "160p30")), "#EXT-X-GAP\n#EXT-X-SPARECAST-GAP:REASON=archive\n"))
 		_, metrics := a.FetchURL(a.findOwner().URL+"/metrics", time.Second)
 		require.Regexp(t, `\nsparecast_archive_lost_segments_total [1-9]`, metrics)
@@ -288,7 +293,7 @@ func TestClipsOfTheLiveWindowAndOfARecording(t *testing.T) {
 		requireStatusEverywhere(a.Cluster, http.StatusNotFound, strings.Replace(cut.PlaylistURL, "news", "other", 1),
 			directory+"segments/12-source.ts", directory+"segments/013-source.ts", directory+"segments/13-absent.ts", directory+"absent/index.m3u8", directory+"clip.mp4")
 
-		setSignedPolicy(a.Cluster, "news")
+		a.updateChannel(registry.ChannelUpdate{PlaybackPolicy: new(channel.PlaybackSigned)})
 		signed, _ := createPlaybackToken(a.Cluster, "1h")
 		time.Sleep(2 * time.Second)
 		requireStatusEverywhere(a.Cluster, http.StatusForbidden, cut.PlaylistURL, getTrackPath(cut, "source"), directory+"segments/13-source.ts", "/hls/news/rewind.m3u8")
@@ -329,5 +334,21 @@ func TestBackupRestoresRecordingsIntoAnotherCluster(t *testing.T) {
 		}
 		a.requireSources(items[1], saved[:2])
 		a.requireSources(items[0], saved[2:])
+	})
+}
+
+func TestLoadToolChecksRecordingsThroughFaults(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		r := a.StartLoad(Load{Scenario: fmt.Sprintf(`
+duration: 60s
+seed: %d
+load: 0.6
+channels: [{name: streams, count: 4, record: true}, {name: fast, count: 1, record: true, latency_mode: low}]
+workers: [{name: runners, count: 24}]
+`, *firstSeed)})
+		r.RunFault(PowerLoss, a.SelectAny(), 5*time.Second)
+		r.RunFault(Pause, a.SelectAny(), 8*time.Second)
+		require.GreaterOrEqual(t, r.RequirePromises().Coverage.RecordedCount, int64(5*13))
 	})
 }

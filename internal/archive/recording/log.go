@@ -140,9 +140,8 @@ func (l *Log) applyChange(c *timeline.Channel, change Change) {
 		first := max(change.Sequence, getPosition(c).FirstSequence) // The same commit may have trimmed the window.
 		started := Recording{
 			ID: change.Recording, Window: c.GetWindowID(), Broadcast: c.GetBroadcast(), FirstSequence: first,
-			Date: c.GetListedEntry(first, timeline.SourceIndex).Date,
+			Date: c.GetListedEntry(first, timeline.SourceIndex).Date, Variants: listVariants(c),
 		}
-		started.addVariants(c)
 		l.recordings, l.hasRecorded, l.recordedWindow = append(l.recordings, started), true, started.Window
 	case r == nil:
 	case change.Kind == changeStop && r.EndSequence == 0:

@@ -97,6 +97,15 @@ func codeVariants(c *wire.Codec, variants *[]timeline.Variant) {
 	})
 }
 
+// listVariants returns those of the newest segment, with the audio-only one.
+func listVariants(c *timeline.Channel) []timeline.Variant {
+	variants, _ := c.ListVariants(timeline.ViewFilled)
+	if audio, exists := c.DescribeAudio(); exists {
+		variants = append(variants, audio)
+	}
+	return variants
+}
+
 // mergeVariants returns the variants of a recording whose source may have changed its format: each at its
 // highest bandwidth, highest first. It modifies neither argument.
 func mergeVariants(known, current []timeline.Variant) []timeline.Variant {

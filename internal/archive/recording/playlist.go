@@ -31,12 +31,13 @@ func (p *Playlist) HasTrack(name string) bool {
 
 // RenderMultivariant offers the source only if players can switch to any of its segments, as a live playlist does.
 // directory precedes each URI. The watch page reads the session data.
-func (p *Playlist) RenderMultivariant(directory string) []byte {
+func (p *Playlist) RenderMultivariant(directory string, omitsAudio bool) []byte {
 	text := time.Unix(0, p.Date).UTC().AppendFormat([]byte("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-SESSION-DATA:DATA-ID=\"sparecast.start\",VALUE=\""), dateLayout)
 	text = append(text, "\"\n"...)
-	omitsSource := len(p.Variants) > 1 && slices.ContainsFunc(p.Entries, func(e Entry) bool { return e.IsDependent })
+	isRendition := func(v timeline.Variant) bool { return v.Name != media.SourceName && !v.IsAudioOnly() }
+	omitsSource := slices.ContainsFunc(p.Variants, isRendition) && slices.ContainsFunc(p.Entries, func(e Entry) bool { return e.IsDependent })
 	for _, variant := range p.Variants {
-		if variant.Name != media.SourceName || !omitsSource {
+		if isRendition(variant) || variant.IsAudioOnly() && !omitsAudio || variant.Name == media.SourceName && !omitsSource {
 			text = hls.AppendVariant(text, variant, directory, hls.FormatFileName(0, timeline.ViewFilled))
 		}
 	}
@@ -45,6 +46,9 @@ func (p *Playlist) RenderMultivariant(directory string) []byte {
 
 // RenderMedia returns the playlist of a track. It has type EVENT even after its end, because a playlist may only grow.
 func (p *Playlist) RenderMedia(trackName string, view timeline.View) []byte {
+	if slices.ContainsFunc(p.Variants, func(v timeline.Variant) bool { return v.Name == trackName && v.IsAudioOnly() }) {
+		return hls.ConvertToAudio(p.RenderMedia(media.SourceName, view), trackName)
+	}
 	text := fmt.Appendf(make([]byte, 0, 256+64*len(p.Entries)), "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-MEDIA-SEQUENCE:%d\n",
 		media.TargetDuration.Seconds(), p.FirstSequence)
 	date := time.Unix(0, p.Date).UTC()

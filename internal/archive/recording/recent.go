@@ -51,7 +51,7 @@ func (l *Log) AnswerQuery(c *timeline.Channel, query Query) Reply {
 			reply.Recents = append(reply.Recents, describeSegment(c, sequence))
 		}
 		if len(reply.Recents) > 0 {
-			reply.Variants, _ = c.ListVariants(timeline.ViewFilled)
+			reply.Variants = listVariants(c)
 		}
 	}
 	return reply

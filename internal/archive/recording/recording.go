@@ -80,16 +80,11 @@ func (r *Recording) collectSegments(c *timeline.Channel, nextSequence int64) {
 	}
 	for sequence := r.GetNextSequence(); sequence < nextSequence; sequence++ {
 		r.Pending = append(r.Pending, describeSegment(c, sequence))
-		r.addVariants(c)
+		r.Variants = mergeVariants(r.Variants, listVariants(c))
 		for r.EstimatePendingSize() > MaxPendingSize {
 			r.dropOldestPending()
 		}
 	}
-}
-
-func (r *Recording) addVariants(c *timeline.Channel) {
-	variants, _ := c.ListVariants(timeline.ViewFilled)
-	r.Variants = mergeVariants(r.Variants, variants)
 }
 
 func (r *Recording) dropOldestPending() {

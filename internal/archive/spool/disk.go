@@ -34,8 +34,17 @@ const (
 type fileState struct {
 	size     int64 // On the disk.
 	storedAt time.Time
-	// verifiedServers is the result of describeServers with which another copy was last found.
-	verifiedServers string
+	// These are results of describeServers: the one with which the file's writer chose its holders, and the one
+	// with which another copy was last found.
+	writerServers, verifiedServers string
+}
+
+// putHeader describes a body.
+type putHeader struct {
+	contentSize   int64
+	checksum      uint64
+	isIndex       bool
+	writerServers string
 }
 
 // disk holds this server's copies.
@@ -124,10 +133,11 @@ func (d *disk) reserveSpace(size int64, isIndex bool) error {
 	return nil
 }
 
-// writeFile stores contentSize bytes of body. A file gets its name only once its content is durable.
-func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, contentSize int64, checksum uint64, isIndex bool) error {
+// writeFile stores body. A file gets its name only once its content is durable.
+func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header putHeader) error {
+	contentSize, checksum := header.contentSize, header.checksum
 	size := computeFileSize(contentSize)
-	if err := d.reserveSpace(size, isIndex); err != nil {
+	if err := d.reserveSpace(size, header.isIndex); err != nil {
 		return err
 	}
 	temporaryName := temporaryPrefix + rand.Text()
@@ -152,7 +162,7 @@ func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, conten
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.usedBytes -= d.files[key].size
-	d.files[key] = fileState{size: size, storedAt: time.Now()}
+	d.files[key] = fileState{size: size, storedAt: time.Now(), writerServers: header.writerServers}
 	return nil
 }
 

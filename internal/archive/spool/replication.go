@@ -85,7 +85,7 @@ func (s *Spool) checkCopy(ctx context.Context, t target, key string) error {
 	return response.Body.Close()
 }
 
-func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, isIndex bool) error {
+func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, isIndex bool, servers string) error {
 	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(data)))
 	defer cancel()
 	body := httpapi.NewLentBody(data)
@@ -93,6 +93,7 @@ func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, 
 	response, err := s.sendRequest(ctx, t, http.MethodPut, key, func(request *http.Request) {
 		request.Body, request.ContentLength = io.NopCloser(body), int64(len(data))
 		request.Header.Set(checksumHeader, strconv.FormatUint(object.ComputeChecksum(data), 16))
+		request.Header.Set(serversHeader, servers)
 		if isIndex {
 			request.Header.Set(indexHeader, "true")
 		}
@@ -121,7 +122,7 @@ func addCopies(spread redundancy.Spread, targets []target, add func(target) erro
 // the quota a little. The error wraps ErrFull if a server lacked room.
 func (s *Spool) Put(ctx context.Context, key string, data []byte, isIndex bool) error {
 	view, _ := s.options.Membership.GetView()
-	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), func(t target) error { return s.putCopy(ctx, t, key, data, isIndex) })
+	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), func(t target) error { return s.putCopy(ctx, t, key, data, isIndex, describeServers(view)) })
 	if spread.GetLevel() < redundancy.TwoHosts {
 		return errors.Join(append(errs, errors.New("spool has no copies on two hosts"))...)
 	}
@@ -186,7 +187,8 @@ func describeServers(view *cluster.View) string {
 
 func (s *Spool) listUnverifiedKeys(servers string) []string {
 	return s.disk.listKeys(func(state fileState) bool {
-		return state.verifiedServers != servers && time.Since(state.storedAt) > writeGrace
+		isBeingWritten := state.writerServers == servers && time.Since(state.storedAt) < writeGrace
+		return state.verifiedServers != servers && !isBeingWritten
 	})
 }
 
@@ -232,6 +234,6 @@ func (s *Spool) repairFile(ctx context.Context, view *cluster.View, key string, 
 		return spread, nil
 	}
 	return addCopies(spread, targets, func(t target) error {
-		return s.disk.readFile(ctx, key, func(content []byte) error { return s.putCopy(ctx, t, key, content, false) })
+		return s.disk.readFile(ctx, key, func(content []byte) error { return s.putCopy(ctx, t, key, content, false, describeServers(view)) })
 	})
 }

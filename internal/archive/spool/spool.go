@@ -23,6 +23,7 @@ import (
 const (
 	routePath      = "/peer/v1/spool/"
 	checksumHeader = "Sparecast-Checksum"
+	serversHeader  = "Sparecast-Servers"
 	indexHeader    = "Sparecast-Index"
 	// MaxFileSize is the size of the largest file.
 	MaxFileSize = 288 << 20
@@ -120,7 +121,7 @@ func (s *Spool) servePut(_ http.ResponseWriter, r *http.Request, key string) err
 	if err != nil || r.ContentLength < 0 || r.ContentLength > MaxFileSize {
 		return cmp.Or(err, fmt.Errorf("size is %d bytes, expected 0 to %d", r.ContentLength, MaxFileSize))
 	}
-	return s.disk.writeFile(r.Context(), key, r.Body, r.ContentLength, checksum, r.Header[indexHeader] != nil)
+	return s.disk.writeFile(r.Context(), key, r.Body, putHeader{r.ContentLength, checksum, r.Header[indexHeader] != nil, r.Header.Get(serversHeader)})
 }
 
 func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request, key string) error {

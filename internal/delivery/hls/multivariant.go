@@ -27,14 +27,16 @@ func RenderMultivariant(c *timeline.Channel, view timeline.View) []byte {
 		text = appendVariant(text, start, FormatFileName(c.GetWindowID(), timeline.ViewStart))
 	} else if audio, exists := c.DescribeAudio(); exists {
 		// Without RESOLUTION and a video codec, players do not take it for the lowest picture. Chromium's own would start on it.
-		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=\"%s\",AVERAGE-BANDWIDTH=%d\n%s/%s\n",
-			audio.Bandwidth, audio.Format.AudioCodec, audio.AverageBandwidth, audio.Name, FormatFileName(c.GetWindowID(), view))
+		text = appendVariant(text, audio, FormatFileName(c.GetWindowID(), view))
 	}
 	return text
 }
 
 func appendVariant(text []byte, v timeline.Variant, fileName string) []byte {
 	format := &v.Format
+	if v.IsAudioOnly() {
+		return fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=\"%s\",AVERAGE-BANDWIDTH=%d\n%s/%s\n", v.Bandwidth, format.AudioCodec, v.AverageBandwidth, v.Name, fileName)
+	}
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%d,FRAME-RATE=%.3f", v.Bandwidth, format.Width, format.Height, format.FrameRate)
 	if format.VideoCodec != "" && format.AudioCodec != "" {
 		text = fmt.Appendf(text, `,CODECS="%s,%s"`, format.VideoCodec, format.AudioCodec)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -17,8 +18,8 @@ import (
 
 // Archive has the recordings and clips.
 type Archive interface {
-	// OpenFile takes the path below the channel's directory.
-	OpenFile(ctx context.Context, target channel.Channel, path string) (ArchivedFile, error)
+	// OpenFile takes the path below the channel's directory. omitsAudio leaves the audio-only variant out of a multivariant playlist.
+	OpenFile(ctx context.Context, target channel.Channel, path string, omitsAudio bool) (ArchivedFile, error)
 }
 
 // ArchivedFile has one of Playlist, Content and LiveName.
@@ -46,7 +47,11 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 	if o.archive == nil || path != hls.RewindFileName && !strings.HasPrefix(path, hls.RecordingPrefix) {
 		return fmt.Errorf("%w: channel %q has no file %.120q", errNotFound, target.Name, path)
 	}
-	file, err := o.archive.OpenFile(r.Context(), target, path)
+	omitsAudio, playlistRule := false, shortLivedRule
+	if (path == hls.RewindFileName || strings.HasSuffix(path, "/"+hls.MultivariantFileName)) && isForChromium(r, timeline.ViewFilled) {
+		omitsAudio, playlistRule = true, privateRule
+	}
+	file, err := o.archive.OpenFile(r.Context(), target, path, omitsAudio)
 	if err == nil && file.LiveName != "" {
 		response, _ := parseSegmentName(file.LiveName, target.ID) // The owner has written it.
 		response.tag = file.Tag
@@ -58,7 +63,7 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 	if err != nil {
 		return err
 	} else if file.Content == nil {
-		o.writePlaylist(w, file.Playlist, shortLivedRule)
+		o.writePlaylist(w, file.Playlist, playlistRule)
 		return nil
 	}
 	defer file.Content.Close()

@@ -45,6 +45,7 @@ type channel struct {
 	settledBelow      int64
 	previous          *segment // The newest settled segment that has an upload.
 	shedRuns          []shedRun
+	recordedUploads   map[int64]recordedUpload // By sequence number.
 	nextEvictionAt    time.Duration
 }
 

@@ -110,6 +110,8 @@ func (c *Checker) Record(event history.Event) {
 	case history.ResultUpload:
 		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)},
 			workerEvent{isResult: true, hash: event.Hash, partCount: event.PartCount, start: event.Start, end: event.End, status: event.Status})
+	case history.RecordingList:
+		c.updateChannel(event.Channel, 0, func(ch *channel) { ch.checkRecordings(&event) })
 	case history.ServerFault:
 		c.faults.add(event)
 	}

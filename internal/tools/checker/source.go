@@ -86,6 +86,7 @@ func (ch *channel) addAcknowledgement(u *upload, attempt *history.Upload) {
 		u.acknowledgedAt = attempt.End
 	}
 	u.hasSequence, u.sequence = true, attempt.Sequence
+	ch.addRecordedUpload(attempt)
 	switch s := ch.ensureSegment(attempt.Sequence, attempt.End); {
 	case s == nil && attempt.Status == 200: // A retry from before the kept segments.
 	case s == nil:

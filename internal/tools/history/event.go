@@ -13,7 +13,7 @@ import "time"
 const SourceName = "source"
 
 // Event is an Upload, BroadcastEnd, PlaylistResponse, ObjectFetch, JobStart, ResultUpload,
-// ViewerStall, ViewerPlayback, ServerFault or WorkerFault, passed by value.
+// ViewerStall, ViewerPlayback, ServerFault, WorkerFault or RecordingList, passed by value.
 type Event interface {
 	getKind() byte
 }
@@ -45,6 +45,7 @@ type Upload struct {
 	// It is never modified, so uploads may share it.
 	Pixels      []int64
 	IsProtected bool // The channel was protected throughout the run.
+	IsRecorded  bool // The channel was recorded throughout the run.
 	Server      string
 	Start, End  time.Duration
 	BodyEnd     time.Duration // When the last byte was handed to the transport; 0 if it never was.
@@ -176,6 +177,7 @@ const (
 	kindServerFault
 	kindWorkerFault
 	kindViewerPlayback
+	kindRecordingList
 )
 
 func (Upload) getKind() byte           { return kindUpload }

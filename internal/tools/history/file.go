@@ -59,6 +59,7 @@ var decodersByKind = map[byte]func(*gob.Decoder) (Event, error){
 	kindViewerStall:      decodeEvent[ViewerStall],
 	kindViewerPlayback:   decodeEvent[ViewerPlayback],
 	kindServerFault:      decodeEvent[ServerFault],
+	kindRecordingList:    decodeEvent[RecordingList],
 	kindWorkerFault:      decodeEvent[WorkerFault],
 }
 

@@ -88,7 +88,9 @@ type Coverage struct {
 	// RenditionPartCount counts the parts of renditions whose bytes were checked, and GapPartCount those that had missed their deadline.
 	RenditionPartCount int64 `json:"rendition_parts_checked"`
 	GapPartCount       int64 `json:"rendition_parts_missed"`
-	ViolationCount     int64 `json:"violations"`
+	// RecordedCount counts the saved segments that were looked for in recordings.
+	RecordedCount  int64 `json:"recorded_segments_checked,omitempty"`
+	ViolationCount int64 `json:"violations"`
 	// InconclusiveCount counts entries that were first seen after their time limit, or never, while
 	// no request showed that they were absent at the limit.
 	InconclusiveCount int64 `json:"inconclusive_entries"`
@@ -97,6 +99,7 @@ type Coverage struct {
 // Add adds the counts of other.
 func (c *Coverage) Add(other Coverage) {
 	c.UploadCount += other.UploadCount
+	c.RecordedCount += other.RecordedCount
 	c.PlaylistCount += other.PlaylistCount
 	c.FetchCount += other.FetchCount
 	c.ResultCount += other.ResultCount

@@ -124,7 +124,7 @@ func (p *Plan) expandChannels(s *Scenario) (initialDemand float64, err error) {
 				Name: fmt.Sprintf("%s-%d", group.Name, index), Group: group.Name, Rank: firstRank + m.position,
 				Source: group.Source, Format: format, Outputs: outputs, IsProtected: group.Protected, HasLowLatency: group.LatencyMode == latencyLow,
 				KeyframeInterval: cmp.Or(time.Duration(group.KeyframeInterval), defaultKeyframeInterval), DecodeCost: s.DecodeCost,
-				Bitrate: group.BitrateMbps.draw(members.random) * 1e6, Jitter: time.Duration(group.Jitter),
+				Bitrate: group.BitrateMbps.draw(members.random) * 1e6, Jitter: time.Duration(group.Jitter), IsRecorded: group.Record,
 			}
 			if m.position >= members.initialCount {
 				c.Rank = p.RankCount + 1 + m.position - members.initialCount

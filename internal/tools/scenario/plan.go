@@ -55,6 +55,7 @@ type Channel struct {
 	Jitter           time.Duration  // Mean delay of an upload.
 	IsProtected      bool
 	HasLowLatency    bool
+	IsRecorded       bool
 	KeyframeInterval time.Duration
 	DecodeCost       float64 // That of the plan.
 	// Broadcasts has at least one element; each restart adds one.

@@ -83,6 +83,7 @@ type ChannelGroup struct {
 	Protected        bool     `yaml:"protected"`
 	// LatencyMode is standard if it is empty.
 	LatencyMode string `yaml:"latency_mode"`
+	Record      bool   `yaml:"record"`
 }
 
 // WorkerPool describes workers that are drawn from the same distributions.

@@ -46,7 +46,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 			Seed:        xxh3.HashString(channel.Name + "/" + broadcast),
 			NeedsParts:  func() bool { return planned.HasLowLatency },
 		},
-		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration, IsProtected: planned.IsProtected},
+		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration, IsProtected: planned.IsProtected, IsRecorded: planned.IsRecorded},
 	}
 	for rendition := range planned.Outputs {
 		s.upload.Pixels = append(s.upload.Pixels, planned.CountWork(rendition))

@@ -79,6 +79,9 @@ func (p *Part) createChannels() (ChannelDirectory, error) {
 		if err == nil && cmp.Or(created.LatencyMode, channel.LatencyStandard) != mode {
 			_, err = client.PutChannel(ctx, c.name, registry.ChannelUpdate{LatencyMode: &mode})
 		}
+		if err == nil && created.Record != c.planned.IsRecorded {
+			_, err = client.PutChannel(ctx, c.name, registry.ChannelUpdate{Record: &c.planned.IsRecorded})
+		}
 		if err != nil {
 			return fmt.Errorf("create channel %q: %w", c.name, err)
 		}

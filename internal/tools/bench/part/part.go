@@ -195,6 +195,7 @@ func (p *Part) Stop(Empty, *Empty) error {
 
 // Finish completes the checks, and replies with a Result.
 func (p *Part) Finish(_ Empty, reply *[]byte) (err error) {
+	p.readRecordings()
 	checked := p.checker.Finish() // It passes the last outcomes to the accumulator.
 	*reply, err = json.Marshal(Result{Checked: checked, Totals: p.accumulator.GetTotals(), Health: p.health.getHealth()})
 	p.isFinished = err == nil
