@@ -32,6 +32,8 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` on the servers, in which each keeps its data under its name (default "+provision.DefaultDataDirectory+")")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a configuration key on all servers, as `key=value`; repeatable")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "use no TLS; only for a network that you trust")
+	// This admits encoders that have neither RTMPS nor an SRT passphrase. It is off because anyone on their network path can
+	// read the stream key and publish with it. Turn it on if that path is private. See journal/encrypted-srt.md.
 	flags.BoolVar(&options.AllowPlaintextIngest, "allow-plaintext-ingest", false, "also accept RTMP and SRT without a passphrase, which expose stream keys to the network")
 	flags.BoolVar(&options.IsAddition, "add", false, "write only the directories of further servers, for the cluster in --output-dir, with its --extra-host and --data-dir")
 	_ = command.MarkFlagRequired("server") // Fails only for an undefined flag.

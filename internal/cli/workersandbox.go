@@ -15,6 +15,9 @@ import (
 func addSandboxFlags(flags *pflag.FlagSet, policy *sandbox.Policy) {
 	flags.StringVar((*string)(&policy.Mode), "ffmpeg-sandbox", string(sandbox.ModeRequired),
 		"confinement of FFmpeg: required, best-effort (also run without Landlock or seccomp) or off")
+	// The --ffmpeg-allow flags let a custom FFmpeg build, wrapper or driver run inside the sandbox. They are off because FFmpeg
+	// parses untrusted media, so an exploit gets all that they grant. Set one when the worker's self-test fails for lack of
+	// that path, variable or device, and grant no more than that. See journal/encoder-sandbox.md.
 	flags.StringSliceVar(&policy.ReadablePaths, "ffmpeg-allow-read", nil, "further files or directories that FFmpeg may read and execute")
 	flags.StringSliceVar(&policy.WritablePaths, "ffmpeg-allow-write", nil, "files or directories that FFmpeg may write")
 	flags.StringSliceVar(&policy.Variables, "ffmpeg-allow-env", nil, "names of further environment variables that FFmpeg inherits")
