@@ -26,5 +26,7 @@ The cost is within the noise: in three alternating runs of `BenchmarkStreams/rtm
 ## Not done
 
 - Several raw AAC frames in one message stay in one ADTS frame. Finding their ends needs the Huffman decoder of the spectral data (`TestJoinedRawAACFramesAreSeparated`).
-  FLV allows one frame per message. The one Go decoder that was examined, tphakala/go-aac, is LGPL, which a static MIT binary cannot take in. Cutting where bits resemble a frame's start would damage valid streams. Neither was built.
+  FLV allows one frame per message. The Go decoders tphakala/go-aac, skrashevich/go-aac and llehouerou/go-aac are LGPL or GPL, which a static MIT binary cannot take in. The module of the parser Comcast/gaad was not available.
+  An end element and the next frame's first 8 bits occur by chance about once in 1,000 bytes, so cutting there would damage valid streams.
+  An ADTS header can declare up to four blocks without their ends, but only the timestamps could give their number, and those equal a valid stream's with lost frames. None was built.
 - AAC Main, LTP, 960-sample frames and custom multichannel layouts stay refused with a reason. They are other profiles, not framings.

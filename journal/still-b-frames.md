@@ -19,4 +19,6 @@ hls.js, Shaka and Chromium's native player played a static playlist with a gap o
 **Cost.** A decoder returns the original only after the gap, with its old PTS. Browsers drop it as late. The FFmpeg program can then use DTS instead of PTS for the source, which differ by 80 ms.
 A rendition holds it for 1 ms, so a display can show it for one refresh, rarely.
 
+**Why it stays.** The source cannot lose the frame without an encoder. A rendition could show the still picture instead, but a verifier of release 0.3.1 would compare it with the lookahead frame. That was not built.
+
 **Failed.** With the input's DTS, Shaka froze for the whole gap and hls.js stopped in one case of three: a frame of 1 ms allows a DTS step of only 2 ms. Every step from the first lookahead frame on is now 1 ms.

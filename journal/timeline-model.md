@@ -34,9 +34,9 @@ A GOP can then outlast the playlists' window, which is all that a job gets as it
 | Cut the sound beyond 19 s | A loss. |
 | Replay the GOP in each segment | Not built: its keyframe would flash. |
 | Keep older segments for the preroll | Not built: one still screen would hold its whole shard's objects on disk. |
-| Put the GOP's reference frames into null packets of a segment, every 16 s | Chosen. Players discard them, and the owner needs no change. The segmenter keeps a copy of the references of a GOP that spans segments, up to 28 MiB and 1,200 frames. |
+| Put the GOP's reference frames into null packets of a segment, every 16 s | Chosen. Players discard them, and the owner needs no change. The segmenter keeps a copy of the references of a GOP that spans segments. |
 
-Above that size, the owner disconnects the publisher once the GOP has lasted 19 s. A worker of release 0.3.1 does not read checkpoints, and fails those jobs.
+A [large GOP](bugs/large-gop-still-screen.md) is spread over several segments. A worker of release 0.3.1 does not read checkpoints, and fails those jobs.
 
 ## Overlapping audio
 

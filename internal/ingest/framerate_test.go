@@ -16,7 +16,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // encodeNoise returns a stream in which every audio frame is unique.
@@ -147,7 +146,7 @@ func TestRenditionsOfADividedBFrameRunShowTheirOwnPictures(t *testing.T) {
 // See journal/bugs/still-picture-at-low-bitrate.md.
 func TestRenditionsOfADividedBFrameRunKeepTheirLumaAtALowBitrate(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `allowed is 2, but difference was`, func(t *testing.T) { requirePicturesOfDividedRuns(t, "") })
+	requirePicturesOfDividedRuns(t, "")
 }
 
 // requireSourcePictures requires each frame of a rendition to have the mean luma of the source frame with its PTS.

@@ -257,7 +257,7 @@ func TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit(t *testing.T) {
 		require.Zero(t, requireSameMedia(t, input, server), protocol)
 		_, renditions := transcodeSegments(t, server)
 		for _, rendition := range renditions {
-			require.InDeltaSlice(t, listThumbnails(input), listThumbnails(slices.Concat(rendition...)), 12, protocol)
+			require.InDeltaSlice(t, listThumbnails(slices.Concat(server.getSegments()...)), listThumbnails(slices.Concat(rendition...)), 12, protocol)
 		}
 	}
 }
@@ -277,6 +277,13 @@ func TestSoundBeforeALongDropoutIsKept(t *testing.T) {
 		input := encodeNoise(t, 10, 34, "-g 20"+omitAudio(7, 30))
 		require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
 	})
+}
+
+// With this option, FFmpeg withholds no frame of 170 bytes or more.
+func TestUngroupedSoundBeforeALongDropoutIsKept(t *testing.T) {
+	t.Parallel()
+	input := encodeNoise(t, 10, 34, "-g 20 -b:a 64k -pes_payload_size 0"+omitAudio(7, 30))
+	require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
 }
 
 // FFmpeg sends that group when the dropout ends, over 10 s after its video. Until then the bytes are those of a

@@ -2,6 +2,8 @@ package ingest_test
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // timedPicture is a decoded picture with the PTS that it had in the decoder's input.
@@ -61,7 +63,8 @@ func listOriginalFrames(t testing.TB, data []byte) []media.Sample {
 	}
 	pictures, hashes := decodeTimedPictures(t, data), hashPictures(t, data)
 	for index, picture := range pictures[:len(pictures)-1] {
-		if next := pictures[index+1]; hashes[index] == hashes[index+1] && next.pts-picture.pts > 9*second/10 {
+		isLate := index > 0 && picture.pts < pictures[index-1].pts
+		if next := pictures[index+1]; isLate && hashes[index] == hashes[index+1] && next.pts-picture.pts > 9*second/10 {
 			if position := slices.IndexFunc(originals, func(frame media.Sample) bool { return frame.PTS == picture.pts }); position >= 0 {
 				originals[position].PTS = next.pts
 			}
@@ -138,9 +141,42 @@ func TestStillScreenInsideARunOfBFramesShowsItsOwnPicture(t *testing.T) {
 	}
 }
 
+func TestPaddedAndBridgedStillScreensShowTheirOwnPicture(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"-bf 0" + omitVideo(1.85, 3.75), "-bf 3" + omitVideo(1.95, 3.85), "-bf 3 -g 24" + omitVideo(0.25, 2.25)} {
+		requireSamePlayback(t, 7, options)
+	}
+}
+
+// At 5 fps, most parts end inside a run of B-frames, so the still picture is often in an earlier part.
+func TestStillScreenInPartsShowsItsOwnPicture(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{
+		"-g 5" + omitVideo(0.7, 2.5),
+		"-g 15 -vf select=not(between(t\\,1.1\\,2.3)+between(t\\,2.9\\,6.9))",
+		"-g 15 -vf select=not(between(t\\,0.9\\,1.7)+between(t\\,2.1\\,3.7)+between(t\\,3.7\\,4.5))",
+		"-g 15 -vf select=not(between(t\\,1.7\\,2.9)+between(t\\,3.9\\,4.3)+between(t\\,4.7\\,6.5))",
+	} {
+		input := encodeNoise(t, 5, 10, "-bf 3 "+options+lumaStepOptions+" -qmax 10")
+		var output []byte
+		cutter, err := segmenter.New(segmenter.Options{OnPart: func(segmenter.Segment) {}, OnSegment: func(segment segmenter.Segment) error {
+			output = append(output, segment.Data...)
+			return nil
+		}})
+		require.NoError(t, err)
+		demuxer := mpegts.NewDemuxer(cutter)
+		_, err = demuxer.Write(input)
+		require.NoError(t, errors.Join(err, demuxer.Flush(), cutter.Flush()))
+		requireSamePicturesAtAllTimes(t, listTimedPictures(t, input), listTimedPictures(t, output))
+	}
+}
+
 func TestStillScreenAmongLeadingPicturesShowsItsOwnPicture(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "picture at 3.[78]5 s", func(t *testing.T) {
-		requireSamePlayback(t, 22, "-bf 3"+openGOPOptions+omitVideo(3.85, 20))
-	})
+	for _, gap := range [][2]float64{{3.75, 9}, {3.85, 24}, {3.95, 9}} {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) {
+			t.Parallel()
+			requireSamePlayback(t, int(gap[1])+3, "-bf 3"+openGOPOptions+omitVideo(gap[0], gap[1]))
+		})
+	}
 }

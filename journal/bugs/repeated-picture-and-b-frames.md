@@ -7,7 +7,8 @@
   `delayFrame` kept overdue frames in order only near the start of a still screen, and now does near its end too.
 - **Tests.** `TestSegmentsContinueThroughAStillScreenThatAPTSAnnounces`, `TestStillScreenInsideARunOfBFramesShowsItsOwnPicture`, `TestLateEndOfAStillScreenKeepsTheOrder`, `TestRepeatedPictureDividesNoRunOfBFrames`.
 
-## Open: the still picture is a leading picture of an open GOP
+## The still picture is a leading picture of an open GOP
 
-Its lookahead frame is the recovery point. Later jobs start there, and could not decode repetitions that refer to the previous GOP. So the picture before the run is repeated, and the run is shown at the end.
-`TestStillScreenAmongLeadingPicturesShowsItsOwnPicture` is an expected failure. Closed GOPs avoid it.
+The picture before the run was repeated, because the lookahead frame is the recovery point: later jobs started there, and could not decode repetitions that refer to the previous GOP.
+That frame's recovery point SEI now gets a reserved type, so the previous GOP continues up to the next recovery point (`TestStillScreenAmongLeadingPicturesShowsItsOwnPicture`).
+A recovery point that starts the stream or follows a loss keeps its SEI: decoding must start there, and its leading pictures lack their references.

@@ -1,6 +1,6 @@
 # Up to 0.4 s of sound before an audio dropout is lost
 
-**Since 0.4.0.** Fixed where FFmpeg holds the video during the dropout, which it does for up to 10 s: by [the timeline model](../timeline-model.md), a backlog causes no timeout (`TestSoundBeforeADropoutIsKept`). After a longer dropout, the group arrives over 10 s late and is dropped. That is the input contract (`TestLongDropoutCostsOnlyTheAudioThatFFmpegWithholds`): until the dropout ends, the bytes are those of a valid stream without the group, so keeping it would freeze every dropout's viewers for its whole length. `TestSoundBeforeALongDropoutIsKept` shows the loss as an expected failure. The rest describes release 0.3.1.
+**Since 0.4.0.** Fixed where FFmpeg holds the video during the dropout, which it does for up to 10 s: by [the timeline model](../timeline-model.md), a backlog causes no timeout (`TestSoundBeforeADropoutIsKept`). After a longer dropout, the group arrives over 10 s late and is dropped. That is the input contract (`TestLongDropoutCostsOnlyTheAudioThatFFmpegWithholds`): until the dropout ends, the bytes are those of a valid stream without the group, so keeping it would freeze every dropout's viewers for its whole length. `TestSoundBeforeALongDropoutIsKept` shows the loss as an expected failure. With `-pes_payload_size 0`, FFmpeg withholds no frame of 170 bytes or more, so nothing is lost at usual bitrates (`TestUngroupedSoundBeforeALongDropoutIsKept`). The rest describes release 0.3.1.
 
 - **Found by** the project's own tests, written by a model: 11 of 260 random FFmpeg streams.
 - **Symptom.** In MPEG-TS, silence replaces the last frames before a dropout that outlasts their segment by a second.

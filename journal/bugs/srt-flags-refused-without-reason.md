@@ -5,3 +5,4 @@
 - **Fix:** they are still refused. A log hook takes the stream ID, and the channel's status names the options to remove.
 - **Tests:** `TestSRTCallerWithoutLiveModeGetsAReason`.
 - **Tried:** commit 4d48c03 accepted them by setting the flags through a variable of gosrt's log closure, with `unsafe`. It worked, and was reverted: it depends on the compiler's layout of a closure, in code that any caller reaches.
+- **Also examined:** 0.19.0 is the newest release. It opens its own socket, and its `Inspector` only records datagrams. A relay that sets the flags would forward every packet of every caller a second time. The fix belongs in gosrt's `newConnRequest`, whose answer sets both flags anyway.

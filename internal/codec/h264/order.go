@@ -76,7 +76,8 @@ func hasWrappedOrder(frames []media.Sample, pictures []Picture) (hasWrapped bool
 				followsLoss = followsLoss || frames[index+1].DTS-frames[index].DTS > 3*frameTicks/2
 			}
 		}
-		if decrease := pictures[earlier].order - pictures[later].order; decrease >= 0 {
+		decrease := pictures[earlier].order - pictures[later].order
+		if isRepetition := decrease == 0 && !pictures[later].isReference; decrease >= 0 && !isRepetition {
 			// A short timestamp jump inside a run of B-frames gives a small decrease too, but not the one that the PTS predict.
 			gapTicks := frames[later].PTS - frames[earlier].PTS
 			isPredicted := (2*((gapTicks+frameTicks/2)/frameTicks)+decrease)&pictures[later].orderMask == 0

@@ -40,6 +40,9 @@ func (p Picture) IsRandomAccess() bool { return p.IsIDR || p.IsRecoveryPoint }
 // IsReference reports whether later pictures may refer to the picture.
 func (p Picture) IsReference() bool { return p.isReference }
 
+// IsDisposable reports whether no later picture depends on the picture.
+func (p Picture) IsDisposable() bool { return !p.isReference && !p.IsRandomAccess() }
+
 // StartsRefresh reports whether the picture is a recovery point whose output is correct only after later frames.
 func (p Picture) StartsRefresh() bool { return !p.IsIDR && p.IsRecoveryPoint && p.recoveryCount > 0 }
 
@@ -115,14 +118,14 @@ func (p *PictureParser) Parse(accessUnit []byte) Picture {
 
 // readSEI follows ITU-T H.264, D.1.3 and D.1.8.
 func (p *PictureParser) readSEI(picture *Picture, unit []byte) {
-	const pictureTiming, recoveryPoint, topBottom, bottomTop = 1, 6, 3, 4
+	const pictureTiming, topBottom, bottomTop = 1, 3, 4
 	for reader := (bitReader{data: unit[1:]}); len(reader.data) > 2; {
 		payloadType, size := reader.readSEINumber(), reader.readSEINumber()
 		payload := reader
 		reader.skipBytes(size)
 		switch {
 		case reader.hasOverrun:
-		case payloadType == recoveryPoint:
+		case payloadType == recoveryPointPayloadType:
 			picture.IsRecoveryPoint, picture.recoveryCount = true, payload.readGolomb()
 		case payloadType == pictureTiming && p.sps != nil && p.sps.VUI != nil && p.sps.VUI.PicStructPresentFlag:
 			if hrd := cmp.Or(p.sps.VUI.NalHRD, p.sps.VUI.VclHRD); hrd != nil {

@@ -28,6 +28,9 @@ const (
 	// Above quantizer 51, x264 drops coefficients. That keeps noise within the ladder's bitrates, and turns
 	// a slate or a flash gray at a bitrate below lowBitrate, or lowPixelBitrate per pixel.
 	lowBitrate, lowPixelBitrate = 100_000, 1
+	// x264 charges its version SEI to the first frame, although a result omits it. At a very low bitrate that empties the
+	// buffer, and the keyframe gets a quantizer that changes the brightness of a flat picture.
+	versionSEIBits = 6000
 	// A fixed pattern puts B-frames on flashes, for which rate control then chooses a quantizer above 51.
 	// So x264 places the B-frames itself below adaptivePixelBitrate per pixel and 30 fps.
 	adaptivePixelBitrate = 1.84
@@ -45,6 +48,9 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	creditSeconds, maxRate := min(max(minCreditSeconds, plan.keyframeSeconds-refillSeconds), maxCreditSeconds), float64(plan.Bitrate)
 	if creditSeconds > minCreditSeconds { // The other frames pay for it.
 		maxRate *= min(1, 1+maxExcessShare-plan.keyframeShare*creditSeconds/plan.keyframeSeconds)
+	}
+	if needsQuantizerLimit(plan) {
+		creditSeconds += versionSEIBits / float64(plan.Bitrate)
 	}
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)

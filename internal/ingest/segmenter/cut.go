@@ -72,7 +72,10 @@ func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
 		}
 		if open := s.getOpenFrames(); len(open) > 0 {
 			last := open[len(open)-1]
-			if (last.isRepeated || frame.DTS-last.DTS >= s.getMaxStep()) && !continuesRun(open, *frame) {
+			step := frame.DTS - last.DTS
+			// Neither a bridge nor padding can show a still picture of an earlier cut.
+			followsPendingFrame := step > maxCommonGap && len(s.listPendingFrames(s.openIndex, slices.MaxFunc(open, comparePTS))) > 0
+			if (last.isRepeated || step >= s.getMaxStep() || followsPendingFrame) && !continuesRun(open, *frame) {
 				s.repeatPictureUntil(frame.DTS)
 			}
 		}

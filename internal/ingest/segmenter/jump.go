@@ -167,8 +167,8 @@ func (s *Segmenter) moveEarlierFrames(frame *queuedFrame, dts, shift int64) {
 	}
 	isPause := frame.DTS-s.clock.getTime() > maxFrameGap
 	s.hasLongLoss = s.hasLongLoss || isPause && !isInEncoderInput
-	// Shorter gaps in succession add up to a pause.
-	isPause = isPause || frame.DTS-s.clock.getTime() > maxCommonGap && (len(s.lookahead) > 0 ||
+	// So is a shorter gap that the frame rate does not explain, and one of several in succession.
+	isPause = isPause || frame.DTS-s.clock.getTime() > maxCommonGap && (s.clock.shorterStep <= minGapTicks || len(s.lookahead) > 0 ||
 		slices.ContainsFunc(earlier, func(other queuedFrame) bool { return other.isRepeated || other.PTS-other.DTS > maxFrameGap }))
 	// A pause must precede the frames that are presented after it, or the repeated picture could not.
 	for index := len(earlier) - 1; isPause && index >= 0 && earlier[index].PTS >= frame.DTS-maxJitter; index-- {

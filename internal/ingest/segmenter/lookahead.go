@@ -54,6 +54,8 @@ func (s *Segmenter) planStillRun(count int, dueTime int64) {
 	for rank, frame := range presented[dueCount:] {
 		index := slices.IndexFunc(run, func(other queuedFrame) bool { return other.PTS == frame.PTS })
 		run[index].PTS, run[index].isLookahead = still.PTS+s.clock.frameTicks+int64(rank)*lookaheadTicks, true
+		// A job that started at this frame could not decode the repetitions of its leading picture.
+		h264.RemoveRecoveryPoint(run[index].Data, &run[index].picture)
 		if frame.Data = nil; frame.picture.IsReference() {
 			s.lookahead = append(s.lookahead, frame)
 		}

@@ -127,6 +127,9 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	}
 	output.gaps.addSegment(append(video, next...), inputAudio, frameTicks, isLast)
 	video, pictures = limitDTSSteps(video, next, pictures, s.video.frames[c.frameCount-1].parameters)
+	if len(next) > 0 {
+		video, pictures = s.padOldestCut(video, pictures, max(frameRate, output.format.FrameRate), dtsOffset, ptsOffset)
+	}
 	info := mpegts.DescribePictures(first.parameters.format, pictures)
 	for _, frame := range video {
 		info.VideoSize += len(frame.Data)
@@ -154,6 +157,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	output.index++
 	output.startTicks += durationTicks
 	output.format = segment.Info.Format
+	s.recordEmittedFrames(s.video.frames[:c.frameCount])
 	s.video.discard(c.frameCount)
 	s.openIndex, s.plannedCount, s.mappedCount = s.openIndex-c.frameCount, s.plannedCount-c.frameCount, s.mappedCount-c.frameCount
 	s.audio.discard(s.countAudioBefore(c.endPTS))

@@ -107,6 +107,7 @@ type Segmenter struct {
 	loneStep          offsetChange // At the previous frame, if the audio has not stepped with it.
 	still             stillScreen
 	lookahead         []queuedFrame // Those that await their copy, in presentation order and without data.
+	emitted           []queuedFrame // The last maxRunLength frames that video has lost to segments, without data.
 	hasJumped         bool          // Since the latest keyframe or recovery point.
 	mayLackReferences bool          // Encoded frames may be missing at one of those jumps.
 	hasLongLoss       bool          // Encoded frames may be missing in a pause since then.
@@ -270,7 +271,7 @@ func (s *Segmenter) Flush() error {
 	}
 	switch {
 	case s.output.index > 0:
-		s.audio, s.clock = audioTrack{}, videoClock{frameTicks: s.clock.frameTicks}
+		s.audio, s.clock, s.emitted = audioTrack{}, videoClock{frameTicks: s.clock.frameTicks}, nil
 		s.arrivals, s.still, s.loneStep, s.unmappedTicks, s.shortPauseTicks = arrivals{}, stillScreen{}, offsetChange{}, 0, 0
 		s.hasJumped, s.mayLackReferences, s.isDecoding, s.isFrameQueued = true, true, false, false
 		return nil

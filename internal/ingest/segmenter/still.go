@@ -3,6 +3,8 @@ package segmenter
 import (
 	"math"
 	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // repeatTicks is the step between repeated pictures. hls.js gives a segment's last frame the duration of the
@@ -88,8 +90,11 @@ func (s *Segmenter) findStillRun(dueTime int64) (count int, canRepeat bool) {
 	if count > 0 && !needsLookahead(stillPTS, nextPTS, findHighestPTS(frames[:count])) {
 		return 0, false
 	}
-	// A job that starts at a recovery point could not decode the repetitions of its leading picture.
-	if slices.ContainsFunc(frames[:count], func(frame queuedFrame) bool { return frame.PTS > dueTime && frame.picture.IsRandomAccess() }) {
+	// Decoding must be able to start at such a frame, so it cannot be a lookahead frame.
+	startsDecoding := func(frame queuedFrame) bool {
+		return frame.IsKeyframe || frame.picture.IsRecoveryPoint && (frame.followsJump && !frame.keepsReferences || s.plannedCount == 0)
+	}
+	if slices.ContainsFunc(frames[:count], func(frame queuedFrame) bool { return frame.PTS > dueTime && startsDecoding(frame) }) {
 		return 0, true
 	}
 	return count, true
@@ -142,6 +147,11 @@ func (s *Segmenter) repeatPictureUntil(nextDTS int64) (hasRepeated bool) {
 		last, shown := open[len(open)-1], slices.MaxFunc(open, comparePTS)
 		dts := last.DTS + repeatTicks
 		pts := max(dts+s.clock.keyframeDelay, shown.PTS+s.clock.frameTicks)
+		for _, pending := range s.listPendingFrames(s.openIndex, shown) {
+			if pending.PTS < pts+s.clock.frameTicks {
+				shown, pts = pending, max(pts, pending.PTS+s.clock.frameTicks)
+			}
+		}
 		if shown.PTS+s.clock.frameTicks >= nextDTS {
 			// The gap is inside a run of B-frames, which is presented up to the next frame. Only its segments need a frame.
 			if nextDTS-open[0].DTS < maxSegmentTicks {
@@ -158,4 +168,21 @@ func (s *Segmenter) repeatPictureUntil(nextDTS int64) (hasRepeated bool) {
 			s.cutBefore(len(s.getOpenFrames()) - 1)
 		}
 	}
+}
+
+func (s *Segmenter) recordEmittedFrames(frames []queuedFrame) {
+	for _, frame := range frames[max(0, len(frames)-maxRunLength):] {
+		s.emitted = append(s.emitted, queuedFrame{Sample: media.Sample{PTS: frame.PTS}, picture: frame.picture})
+	}
+	s.emitted = slices.Delete(s.emitted, 0, max(0, len(s.emitted)-maxRunLength))
+}
+
+// listPendingFrames returns the frames before index that are presented after shown, in that order. They exist where
+// a cut has divided a run of B-frames, as that of a part may.
+func (s *Segmenter) listPendingFrames(index int, shown queuedFrame) []queuedFrame {
+	pending := slices.DeleteFunc(slices.Concat(s.emitted, s.video.frames[max(0, index-maxRunLength):index]), func(frame queuedFrame) bool {
+		return frame.PTS <= shown.PTS || !shown.picture.Precedes(frame.picture)
+	})
+	slices.SortFunc(pending, comparePTS)
+	return pending
 }

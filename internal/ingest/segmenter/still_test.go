@@ -178,17 +178,6 @@ func requirePicturesNearTheirSegment(t *testing.T, checked *checkedSegmenter) {
 	}
 }
 
-// See journal/bugs/short-stills-in-b-frames.md.
-func TestOneShortStillScreenKeepsPicturesNearTheirSegment(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "to its highest PTS", func(t *testing.T) {
-		for stillIndex := int64(3 * 61); stillIndex < 4*61; stillIndex++ {
-			checked, _ := sendInRealTime(t, newReorderedModel(stillIndex, 38*second/10))
-			requirePicturesNearTheirSegment(t, checked)
-		}
-	})
-}
-
 // Players skip media if a segment's pictures are presented much later than the playlist says.
 func TestShortStillScreensInSuccessionKeepPicturesNearTheirSegment(t *testing.T) {
 	t.Parallel()
@@ -308,28 +297,52 @@ func TestSegmentsOfSparseVideoContinueThroughAnAudioDropout(t *testing.T) {
 	}
 }
 
-// requireShortPrerolls sends a GOP of frameCount frames and a still screen. The owner refuses a segment whose preroll exceeds MaxPrerollDuration.
-func requireShortPrerolls(t *testing.T, frameCount int64, frameSize, audioSize int) {
+// requireCompletePrerolls sends a GOP of frameCount frames and a still screen. The owner refuses a segment whose preroll
+// exceeds MaxPrerollDuration, and gives a job the segments that fit into that.
+func requireCompletePrerolls(t *testing.T, frameCount, stepTicks int64, frameSize, audioSize int) {
 	checked := newCheckedSegmenter(t)
-	for pts := int64(0); pts < 40*second; pts += mpegtstest.AudioFrameTicks {
-		if pts < frameCount*mpegtstest.AudioFrameTicks {
-			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(pts, pts, pts == 0, frameSize)))
+	for pts, videoPTS := int64(0), int64(0); pts < 40*second; pts += mpegtstest.AudioFrameTicks {
+		for ; videoPTS <= pts && videoPTS < frameCount*stepTicks; videoPTS += stepTicks {
+			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(videoPTS, videoPTS, videoPTS == 0, frameSize+int(videoPTS/stepTicks%97))))
 		}
 		require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, audioSize)))
 	}
 	require.NoError(t, checked.Flush())
+	var sizes []int
+	listSizes := func(frames []media.Sample) (sizes []int) {
+		for _, frame := range slices.DeleteFunc(slices.Clone(frames), isGenerated) {
+			sizes = append(sizes, len(frame.Data))
+		}
+		return sizes
+	}
 	for index, segment := range checked.segments {
 		require.LessOrEqual(t, segment.PrerollDuration, segmenter.MaxPrerollDuration, "preroll of segment %d", index)
+		var preroll [][]byte
+		var duration time.Duration
+		for _, earlier := range slices.Backward(checked.segments[:index]) {
+			if duration += earlier.Info.Duration; duration <= segmenter.MaxPrerollDuration {
+				preroll = slices.Insert(preroll, 0, earlier.Data)
+			}
+		}
+		if len(preroll) < index {
+			frames, _, err := mpegts.CollectPreroll(preroll, checked.streams[index].Video)
+			require.NoError(t, err, "segment %d", index)
+			require.Equal(t, sizes, listSizes(frames), "references before segment %d", index)
+			require.True(t, slices.IsSortedFunc(frames, media.ComparePTS), "segment %d", index)
+		}
+		sizes = append(sizes, listSizes(checked.streams[index].Video)...)
 	}
+	require.Len(t, sizes, int(frameCount))
 }
 
 func TestLargeGOPOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
-	requireShortPrerolls(t, 200, 20<<20/200, 20)
-	requireShortPrerolls(t, 400, 28<<20/400-1000, 1500)
+	requireCompletePrerolls(t, 60, frameTicks, 1000, 20)
+	requireCompletePrerolls(t, 400, mpegtstest.AudioFrameTicks, 28<<20/400-1000, 1500)
 }
 
 func TestGOPLargerThanASegmentOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "preroll of segment", func(t *testing.T) { requireShortPrerolls(t, 400, 40<<20/400-1000, 1500) })
+	requireCompletePrerolls(t, 3500, second/240, 100, 20)
+	requireCompletePrerolls(t, 449, frameTicks, media.MaxBitrate/8/30, 1500)
 }

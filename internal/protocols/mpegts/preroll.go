@@ -23,20 +23,20 @@ func CollectPreroll(segments [][]byte, video []media.Sample) (frames []media.Sam
 		return nil, 0, nil
 	}
 	var pictures []h264.Picture
+	checkpoints := checkpointReader{frames: map[int64]media.Sample{}}
 	for index, data := range segments {
 		collector := frameCollector{storage: make([]byte, 0, len(data))}
 		if err := collector.collect(data); err != nil {
 			return nil, 0, fmt.Errorf("preroll segment %d: %w", index, err)
 		}
-		if !slices.ContainsFunc(pictures, func(picture h264.Picture) bool { return picture.IsIDR }) {
-			checkpoint, err := readCheckpoint(data, collector.stream.Video[0].DTS)
-			if err != nil {
-				return nil, 0, fmt.Errorf("checkpoint of preroll segment %d: %w", index, err)
-			} else if len(checkpoint.pictures) > 0 {
-				frames, pictures = checkpoint.stream.Video, checkpoint.pictures
-			}
+		if err := checkpoints.addSegment(data, collector.pictures); err != nil {
+			return nil, 0, fmt.Errorf("checkpoint of preroll segment %d: %w", index, err)
 		}
 		frames, pictures = append(frames, collector.stream.Video...), append(pictures, collector.pictures...)
+	}
+	if len(checkpoints.frames) > 0 {
+		earlierFrames, earlierPictures := checkpoints.listFrames(frames[0].DTS)
+		frames, pictures = append(earlierFrames, frames...), append(earlierPictures, pictures...)
 	}
 	latestIndex := -1
 	for index, picture := range slices.Backward(pictures) {
