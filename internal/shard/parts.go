@@ -37,7 +37,7 @@ func (m *Manager) AcceptPartResults(results []job.PartResult) (receipt job.PartR
 				receipt.Closed |= job.NewRenditionSet(result.ID.Rendition)
 			}
 		}
-		receipt.NextIndex = state.log.CountVariantParts(results[0].ID.Sequence)
+		receipt.Taken = state.log.ListTakenParts(results[0].ID.Sequence)
 		return nil
 	})
 	return receipt, err

@@ -17,7 +17,7 @@ func (c *Channel) GetFeed(sequence int64) (feed job.Feed, exists bool) {
 	return job.Feed{
 		SegmentID: job.SegmentID{Channel: c.id, Sequence: sequence}, Source: source.Object, Info: source.Info, Parts: source.Parts, IsComplete: isComplete,
 		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, IsBroadcastStart: source.Index == 0,
-		NextIndex: source.variants.getCount(), Deadlines: slices.Clone(source.variants.deadlines),
+		NextIndex: source.variants.getCount(), Taken: c.ListTakenParts(sequence), Deadlines: slices.Clone(source.variants.deadlines),
 	}, true
 }
 
@@ -31,16 +31,30 @@ func (c *Channel) ListFeeds() (feeds []job.Feed) {
 	return feeds
 }
 
-// CountVariantParts returns job.Feed.NextIndex, or media.MaxPartCount if the segment takes no parts.
-func (c *Channel) CountVariantParts(sequence int64) int {
-	if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
-		return source.variants.getCount()
+// ListTakenParts returns job.Feed.Taken. It has all parts if the segment takes none.
+func (c *Channel) ListTakenParts(sequence int64) (taken job.PartMasks) {
+	source := c.findSourceRecord(sequence)
+	for rendition := range taken {
+		if source == nil || source.variants == nil || rendition >= source.selectedCount {
+			taken[rendition] = job.NewPartMask(0, media.MaxPartCount)
+			continue
+		}
+		r := &source.variants.renditions[rendition]
+		taken[rendition] = job.NewPartMask(0, len(r.suppliers)) | maskParts(r.accepted...)
 	}
-	return media.MaxPartCount
+	return taken
+}
+
+func maskParts(results ...job.PartResult) (parts job.PartMask) {
+	for _, result := range results {
+		parts |= job.NewPartMask(result.FirstIndex, result.FirstIndex+len(result.Sizes))
+	}
+	return parts
 }
 
 // AcceptPartResult keeps a result until its parts are decided. It is not stored before that, so an attempt repeats its
-// latest result to a new owner. An error that wraps job.ErrClosed ends the attempt.
+// latest result to a new owner. Each part goes to the first attempt that offers it, so all that are accepted get listed,
+// however many schedulers have leased the job. An error that wraps job.ErrClosed ends the attempt.
 func (c *Channel) AcceptPartResult(result job.PartResult) error {
 	source, size := c.findSourceRecord(result.ID.Sequence), 0
 	if source == nil || source.variants == nil || result.ID.Rendition < 0 || result.ID.Rendition >= source.selectedCount {
@@ -55,16 +69,21 @@ func (c *Channel) AcceptPartResult(result job.PartResult) error {
 	}
 	r := &source.variants.renditions[result.ID.Rendition]
 	index := slices.IndexFunc(r.accepted, func(other job.PartResult) bool { return other.AttemptID == result.AttemptID })
-	switch {
-	case !r.canCommit(result):
+	if !r.canCommit(result) {
 		return fmt.Errorf("%w: %s has missed a part; an attempt can start at part %d", job.ErrClosed, result.ID, len(r.suppliers))
-	case index < 0 && len(r.accepted) >= maxAttemptCount:
-		return fmt.Errorf("%w: %s has %d attempts", job.ErrClosed, result.ID, maxAttemptCount)
-	case index < 0:
+	}
+	contested := maskParts(result) & maskParts(r.accepted...)
+	if index >= 0 {
+		contested &^= maskParts(r.accepted[index])
+	}
+	result.Sizes = result.Sizes[:min(len(result.Sizes), contested.GetFirst()-result.FirstIndex)]
+	if index < 0 && len(result.Sizes) > 0 {
 		r.accepted = append(r.accepted, result)
-	case len(result.Sizes) > len(r.accepted[index].Sizes):
+	} else if index >= 0 && len(result.Sizes) > len(r.accepted[index].Sizes) {
 		r.accepted[index] = result
 	}
-	c.wakeAt = 0
+	if c.wakeAt = 0; contested != 0 {
+		return fmt.Errorf("%w: another attempt of %s has part %d", job.ErrClosed, result.ID, contested.GetFirst())
+	}
 	return nil
 }

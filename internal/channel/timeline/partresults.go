@@ -17,9 +17,6 @@ import (
 // pictures refer to that one. So a gap lasts to the end of the GOP, unless a new attempt resumes with an IDR picture.
 // The segment's entries are committed with its last part, and consist of the same bytes.
 
-// maxAttemptCount bounds the attempts of one rendition whose results wait for their parts.
-const maxAttemptCount = media.MaxPartCount
-
 // variantParts is the state of a segment whose renditions have parts.
 type variantParts struct {
 	renditions []renditionParts // By ladder index.
@@ -32,7 +29,7 @@ type renditionParts struct {
 	suppliers []int
 	// runs holds the committed results in order, each cut to the parts for which this rendition is its own supplier.
 	runs []job.PartResult
-	// accepted holds the newest result of each attempt that can still be committed. It is not stored.
+	// accepted holds the newest result of each attempt that can still be committed. They share no part, and are not stored.
 	accepted []job.PartResult
 }
 
@@ -121,20 +118,18 @@ func (r *renditionParts) canCommit(result job.PartResult) bool {
 	return run.FirstIndex == result.FirstIndex && slices.Equal(run.Sizes[:commonCount], result.Sizes[:commonCount])
 }
 
-// findResult returns the decision for an accepted result of the next part. The running attempt precedes a new
-// one, and among those the one with the most parts: the other's later parts are then of no use.
+// findResult returns the decision for an accepted result of the next part.
 func (r *renditionParts) findResult(rendition int) (decision partDecision, isFound bool) {
-	index, run, maxCount := len(r.suppliers), r.findOpenRun(), 0
 	for _, result := range r.accepted {
-		switch offset := index - result.FirstIndex; {
-		case run != nil && run.AttemptID == result.AttemptID && offset < len(result.Sizes):
+		switch offset := len(r.suppliers) - result.FirstIndex; {
+		case offset == 0:
+			result.Sizes = result.Sizes[:1:1]
+			return partDecision{supplier: rendition, firstResult: &result}, true
+		case offset > 0 && offset < len(result.Sizes):
 			return partDecision{supplier: rendition, object: result.Object, size: result.Sizes[offset]}, true
-		case offset == 0 && len(result.Sizes) > maxCount:
-			maxCount, result.Sizes = len(result.Sizes), result.Sizes[:1:1]
-			decision, isFound = partDecision{supplier: rendition, firstResult: &result}, true
 		}
 	}
-	return decision, isFound
+	return decision, false
 }
 
 // decideNextPart returns nil while a rendition's result can still come. Also in a gap, a new attempt may bring it.

@@ -126,6 +126,19 @@ func TestGapLastsToTheEndOfTheGOPUnlessAnAttemptResumes(t *testing.T) {
 	}
 }
 
+func TestPartGoesToTheFirstAttemptThatOffersIt(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.save(o.newPartSource("a", 0, 8), 1)
+	require.NoError(t, o.offerParts(0, 0, 3, 5))
+	require.ErrorIs(t, o.offerParts(0, 0, 4, 8), job.ErrClosed)
+	require.ErrorIs(t, o.offerParts(0, 0, 1, 8), job.ErrClosed)
+	require.Equal(t, job.NewPartMask(1, 5), o.ListTakenParts(0)[0], "the last attempt keeps the parts before the first one's")
+	require.NoError(t, o.offerParts(0, 0, 3, 8))
+	require.NoError(t, o.offerParts(0, 0, 0, 1))
+	o.advance(commitInterval)
+	require.Equal(t, "r0@0[0:1] r0@1[0:2] r0@3[0:5]", o.describeEntry(0, 0))
+}
+
 func TestObstacleGivesASegmentWholeJobs(t *testing.T) {
 	o := newOwnerWithPartJobs(t)
 	for index, step := range []struct{ selected, expected job.StreamObstacle }{

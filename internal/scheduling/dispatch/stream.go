@@ -105,7 +105,7 @@ func (d *Dispatcher) runFeeder(ctx context.Context, run *streamRun) {
 	hasSentLast, err := d.sendParts(ctx, run)
 	if err != nil {
 		d.logger.Debug("feeding a stream failed", "bundle", run.lease.Bundle, "error", err)
-		d.mutex.post(func() { d.refuseParts(run, run.stream.Renditions, run.nextIndex) })
+		d.mutex.post(func() { d.refuseParts(run, run.stream.Renditions, run.nextIndex, job.PartMasks{}) })
 	}
 	select {
 	case <-run.ended:
@@ -168,11 +168,12 @@ func (s *session) expectResults(outputs []media.Output, sourceSize int) {
 	s.stream.SetMaxReceiveSize(int64(s.maxMessageSize))
 }
 
-// refuseParts tells the scheduler that the renditions will not be listed from the part at index on. The caller holds the mutex.
-func (d *Dispatcher) refuseParts(run *streamRun, renditions job.RenditionSet, index int) {
+// refuseParts tells the scheduler that the renditions will not be listed from the part at index on, except for taken.
+// The caller holds the mutex.
+func (d *Dispatcher) refuseParts(run *streamRun, renditions job.RenditionSet, index int, taken job.PartMasks) {
 	refused := run.stream
-	refused.Renditions, refused.EndIndex = renditions, run.nextIndex
-	d.scheduler.RefuseStream(monotonic.Now(), refused, index)
+	refused.Renditions, refused.FirstIndex, refused.EndIndex = renditions, index, run.nextIndex
+	d.scheduler.RefuseStream(monotonic.Now(), refused, taken)
 }
 
 // recordStreamOutput ignores a message for a stream that has ended. The caller holds the mutex.

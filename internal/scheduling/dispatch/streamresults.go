@@ -102,12 +102,13 @@ func (d *Dispatcher) offerResults(ctx context.Context, run *streamRun) job.Rendi
 	}
 	receipt, err := d.owner.AcceptPartResults(ctx, results)
 	if errors.Is(err, job.ErrClosed) {
-		receipt = job.PartReceipt{Closed: run.stream.Renditions, NextIndex: media.MaxPartCount}
+		d.mutex.post(func() { d.scheduler.DropFeed(monotonic.Now(), run.stream.SegmentID) })
+		return run.stream.Renditions
 	} else if err != nil {
 		d.logger.Debug("offering a part failed", "bundle", run.lease.Bundle, "error", err)
 	}
 	if receipt.Closed != 0 {
-		d.mutex.post(func() { d.refuseParts(run, receipt.Closed, receipt.NextIndex) })
+		d.mutex.post(func() { d.refuseParts(run, receipt.Closed, run.stream.FirstIndex, receipt.Taken) })
 	}
 	return receipt.Closed
 }
@@ -149,7 +150,7 @@ func (d *Dispatcher) failRun(run *streamRun, index int, cause error) {
 		} else if errors.Is(cause, encoder.ErrOversized) {
 			d.scheduler.FailStream(monotonic.Now(), run.stream.ID, scheduler.FailureInput)
 		}
-		d.refuseParts(run, run.stream.Renditions, index)
+		d.refuseParts(run, run.stream.Renditions, index, job.PartMasks{})
 	})
 }
 

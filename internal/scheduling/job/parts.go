@@ -1,11 +1,26 @@
 package job
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
+
+// PartMask has one bit for each of media.MaxPartCount parts.
+type PartMask uint32
+
+// PartMasks has a PartMask for each ladder index.
+type PartMasks [media.MaxRenditionCount]PartMask
+
+// NewPartMask returns the parts from firstIndex to endIndex-1.
+func NewPartMask(firstIndex, endIndex int) PartMask {
+	return PartMask(uint64(1)<<endIndex-1) &^ PartMask(uint64(1)<<firstIndex-1)
+}
+
+// GetFirst returns the lowest index, or media.MaxPartCount for an empty mask.
+func (m PartMask) GetFirst() int { return bits.TrailingZeros32(uint32(m)) }
 
 // Feed is the state of a segment whose jobs deliver a result for each part. Each Feed of a segment replaces the previous one.
 type Feed struct {
@@ -21,8 +36,10 @@ type Feed struct {
 	Outputs []media.Output
 	// IsProtected and IsBroadcastStart are as in Job.
 	IsProtected, IsBroadcastStart bool
-	// NextIndex is the first part that is not listed, at which a new attempt can start.
+	// NextIndex is the first part that is not listed.
 	NextIndex int
+	// Taken holds, by ladder index, the parts that are listed or have an accepted result. A new attempt can start at any other.
+	Taken PartMasks
 	// Deadlines holds, for each part, the instant on the owner's monotonic clock from which a missing result is a gap.
 	// That of the newest part of an incomplete segment may still move, by up to MaxSourceStall.
 	Deadlines []time.Duration
@@ -50,7 +67,7 @@ type PartResult struct {
 
 // PartReceipt is the owner's answer to some results of one segment.
 type PartReceipt struct {
-	// Closed are the renditions whose results, and further parts, are refused.
-	Closed    RenditionSet
-	NextIndex int // As in Feed.
+	// Closed are the renditions whose further parts are refused, and possibly some of these.
+	Closed RenditionSet
+	Taken  PartMasks // As in Feed.
 }

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -18,16 +17,6 @@ import (
 // maxLostStreamCount bounds the work that one segment can consume without results.
 const maxLostStreamCount = 2 * media.SliceUnitCount
 
-// partMask has one bit for each of media.MaxPartCount parts.
-type partMask uint32
-
-func newPartMask(firstIndex, endIndex int) partMask {
-	return partMask(uint64(1)<<endIndex-1) &^ partMask(uint64(1)<<firstIndex-1)
-}
-
-// getFirst returns media.MaxPartCount for an empty mask.
-func (m partMask) getFirst() int { return bits.TrailingZeros32(uint32(m)) }
-
 // feed is the scheduler's state of one job.Feed.
 type feed struct {
 	job.Feed
@@ -36,7 +25,7 @@ type feed struct {
 	previous *feed
 	streams  []*stream
 	// settled and missing are by ladder index. missing includes the parts that are not saved.
-	settled, missing [media.MaxRenditionCount]partMask
+	settled, missing job.PartMasks
 	// pending jobs miss a part that is due.
 	pending job.RenditionSet
 	// overdueCount is the number of leading parts that no result can reach in time.
@@ -55,7 +44,7 @@ func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
 	s.advanceClock(now)
 	f := s.feeds[update.SegmentID]
 	if f == nil {
-		f = &feed{previous: s.feeds[job.SegmentID{Channel: update.Channel, Sequence: update.Sequence - 1}], overdueCount: update.NextIndex}
+		f = &feed{previous: s.feeds[job.SegmentID{Channel: update.Channel, Sequence: update.Sequence - 1}]}
 		s.feeds[update.SegmentID], s.feedList = f, append(s.feedList, f)
 		s.counters.AddedJobs += uint64(len(update.Outputs))
 	} else if update.Precedes(&f.Feed) {
@@ -65,6 +54,9 @@ func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
 		f.fedAt = s.now
 	}
 	f.Feed, f.content, f.retryAt = update, s.model.useContent(s.now, update.Channel), 0
+	for rendition, taken := range update.Taken {
+		f.settled[rendition] |= taken
+	}
 	for _, st := range slices.Backward(f.streams) {
 		if f.IsComplete && st.nextIndex >= len(f.Parts) && st.needed != 0 {
 			s.cancelStream(st)
@@ -118,13 +110,13 @@ func (s *Scheduler) isDue(f *feed, index int) bool {
 func (s *Scheduler) updateFeed(f *feed) {
 	f.pending = 0
 	for rendition := range f.Outputs {
-		missing := ^(f.settled[rendition] | newPartMask(0, max(f.overdueCount, f.NextIndex)))
+		missing := ^(f.settled[rendition] | job.NewPartMask(0, f.overdueCount))
 		for _, st := range f.streams {
 			if st.needed.Contains(rendition) && st.worker.liveness == responsive && (!st.isLate || rendition > 0) {
-				missing &^= newPartMask(st.nextIndex, st.EndIndex)
+				missing &^= job.NewPartMask(st.nextIndex, st.EndIndex)
 			}
 		}
-		if f.missing[rendition] = missing; s.isDue(f, missing.getFirst()) && f.lostCount < maxLostStreamCount {
+		if f.missing[rendition] = missing; s.isDue(f, missing.GetFirst()) && f.lostCount < maxLostStreamCount {
 			f.pending |= job.NewRenditionSet(rendition)
 		}
 	}
@@ -159,7 +151,7 @@ func (s *Scheduler) reviewFeeds() {
 
 // abandonPart settles a part without a result. Beside idle slots, shedding would not have saved it.
 func (s *Scheduler) abandonPart(f *feed, rendition, index int) {
-	part := newPartMask(index, index+1)
+	part := job.NewPartMask(index, index+1)
 	if f.settled[rendition]&part == 0 && !s.hasIdleSlots && !f.hasInputError {
 		work := s.estimateDemand(f, job.NewRenditionSet(rendition)) * f.Parts[index].Duration.Seconds()
 		if s.missedWork += work; f.lostCount == 0 {

@@ -75,7 +75,7 @@ func (s *Scheduler) RecordStreamPart(now time.Duration, id job.StreamID, busyTim
 		}
 	}
 	for rendition := range taken.All() {
-		f.settled[rendition] |= newPartMask(index, index+1)
+		f.settled[rendition] |= job.NewPartMask(index, index+1)
 	}
 	st.deliveredDuration, st.busyTime = st.deliveredDuration+f.Parts[index].Duration, min(st.busyTime+min(busyTime, maxJobLifetime), s.now-st.startedAt)
 	st.nextIndex, st.deliveredAt, st.isLate, st.maxSharing = index+1, s.now, false, max(st.maxSharing, st.worker.getSharing())
@@ -109,21 +109,21 @@ func (s *Scheduler) yieldParts(st *stream, renditions job.RenditionSet, index in
 	}
 }
 
-// RefuseStream reports that some renditions of a stream, which may have ended, will not be listed from the part at
-// index on: the owner has closed them, or they could not be stored. refused.EndIndex follows the last part that was taken.
-func (s *Scheduler) RefuseStream(now time.Duration, refused job.Stream, index int) {
+// RefuseStream reports that the owner has closed some renditions of a stream, which may have ended, or that they could not
+// be stored. The parts in the range of refused were delivered, but are missing again unless the owner has taken them.
+func (s *Scheduler) RefuseStream(now time.Duration, refused job.Stream, taken job.PartMasks) {
 	s.advanceClock(now)
-	f := s.feeds[refused.SegmentID]
+	f, parts := s.feeds[refused.SegmentID], job.NewPartMask(refused.FirstIndex, refused.EndIndex)
 	if f == nil {
 		return
 	}
-	index = max(index, refused.FirstIndex)
+	var lost job.PartMask
 	for rendition := range refused.Renditions.All() {
-		f.settled[rendition] = f.settled[rendition]&^newPartMask(index, refused.EndIndex) | newPartMask(refused.FirstIndex, index)
+		f.settled[rendition], lost = f.settled[rendition]&^parts|taken[rendition], lost|parts&^taken[rendition]
 	}
 	st := s.streams[refused.ID]
 	isRunning := st != nil && st.needed&refused.Renditions != 0
-	if isRunning || index < refused.EndIndex {
+	if isRunning || lost != 0 {
 		f.lostCount, f.retryAt = f.lostCount+1, 0
 	}
 	if isRunning && st.needed&^refused.Renditions == 0 {

@@ -73,10 +73,10 @@ func (s *Scheduler) endReservations(f *feed) {
 // matchFeed starts a stream with the lowest pending job, or gives up that job's first missing part. It returns false if it must wait.
 func (s *Scheduler) matchFeed(f *feed, b *budget) bool {
 	lowest := f.pending.GetFirst()
-	run := job.Stream{FirstIndex: f.missing[lowest].getFirst()}
+	run := job.Stream{FirstIndex: f.missing[lowest].GetFirst()}
 	for rendition := range f.pending.All() {
 		// Under an overload of the lowest rendition, the others would keep slots from its bundles.
-		if f.missing[rendition].getFirst() == run.FirstIndex && (rendition == 0 || len(s.queue) == 0 || !s.isLowestOverloaded) {
+		if f.missing[rendition].GetFirst() == run.FirstIndex && (rendition == 0 || len(s.queue) == 0 || !s.isLowestOverloaded) {
 			run.Renditions |= job.NewRenditionSet(rendition)
 		}
 	}
@@ -199,7 +199,7 @@ func (w *worker) sumLoads(f *feed) (load float64) {
 func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance time.Duration) (best streamPlan) {
 	run.EndIndex = media.MaxPartCount
 	for rendition := range run.Renditions.All() {
-		run.EndIndex = min(run.EndIndex, (^f.missing[rendition] &^ newPartMask(0, run.FirstIndex)).getFirst())
+		run.EndIndex = min(run.EndIndex, (^f.missing[rendition] &^ job.NewPartMask(0, run.FirstIndex)).GetFirst())
 	}
 	if run.Renditions.Contains(0) && (f.lostCount > 0 || run.FirstIndex > 0) {
 		tolerance += job.LowestPartGrace

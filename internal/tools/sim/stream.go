@@ -157,8 +157,8 @@ func (s *stream) offerResults() {
 			return
 		}
 		if offered.Renditions = channel.offerPartResults(offered, s.attemptID); offered.Renditions != 0 {
-			nextIndex := channel.log.CountVariantParts(offered.Sequence)
-			channel.home.deferToBarrier(func() { v.scheduler.RefuseStream(v.now, offered, nextIndex) })
+			taken := channel.log.ListTakenParts(offered.Sequence)
+			channel.home.deferToBarrier(func() { v.scheduler.RefuseStream(v.now, offered, taken) })
 		}
 	}
 	if channel.home == v.partition {
