@@ -40,7 +40,7 @@ func (c *Channel) ListTakenParts(sequence int64) (taken job.PartMasks) {
 			continue
 		}
 		r := &source.variants.renditions[rendition]
-		taken[rendition] = job.NewPartMask(0, len(r.suppliers)) | maskParts(r.accepted...)
+		taken[rendition] = job.NewPartMask(0, len(r.suppliers)) | r.proposed | maskParts(r.accepted...)
 	}
 	return taken
 }
@@ -72,7 +72,7 @@ func (c *Channel) AcceptPartResult(result job.PartResult) error {
 	if !r.canCommit(result) {
 		return fmt.Errorf("%w: %s has missed a part; an attempt can start at part %d", job.ErrClosed, result.ID, len(r.suppliers))
 	}
-	contested := maskParts(result) & maskParts(r.accepted...)
+	contested := maskParts(result) & (r.proposed&^job.NewPartMask(0, len(r.suppliers)) | maskParts(r.accepted...))
 	if index >= 0 {
 		contested &^= maskParts(r.accepted[index])
 	}
@@ -83,7 +83,7 @@ func (c *Channel) AcceptPartResult(result job.PartResult) error {
 		r.accepted[index] = result
 	}
 	if c.wakeAt = 0; contested != 0 {
-		return fmt.Errorf("%w: another attempt of %s has part %d", job.ErrClosed, result.ID, contested.GetFirst())
+		return fmt.Errorf("%w: part %d of %s is taken", job.ErrClosed, contested.GetFirst(), result.ID)
 	}
 	return nil
 }

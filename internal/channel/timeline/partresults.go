@@ -31,6 +31,8 @@ type renditionParts struct {
 	runs []job.PartResult
 	// accepted holds the newest result of each attempt that can still be committed. They share no part, and are not stored.
 	accepted []job.PartResult
+	// proposed are the parts whose decision is being committed, or has been. It is not stored.
+	proposed job.PartMask
 }
 
 // partDecision is one rendition in a KindVariantPart record.
@@ -209,6 +211,9 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 			return records
 		}
 		draft.appendPart(decisions)
+		for rendition := range source.variants.renditions {
+			source.variants.renditions[rendition].proposed = job.NewPartMask(0, index+1)
+		}
 		records = append(records, Record{Kind: KindVariantPart, Channel: c.id, Sequence: sequence, partIndex: index, partDecisions: decisions})
 	}
 	if s := c.findSegment(sequence); s != nil {

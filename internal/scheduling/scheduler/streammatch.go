@@ -201,7 +201,7 @@ func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance
 	for rendition := range run.Renditions.All() {
 		run.EndIndex = min(run.EndIndex, (^f.missing[rendition] &^ job.NewPartMask(0, run.FirstIndex)).GetFirst())
 	}
-	if run.Renditions.Contains(0) && (f.lostCount > 0 || run.FirstIndex > 0) {
+	if run.Renditions == job.LowestRendition || run.Renditions.Contains(0) && f.lostCount > 0 {
 		tolerance += job.LowestPartGrace
 	}
 	work, speed := s.estimateStreamWork(f, run.Renditions), s.getSpeed(w)
