@@ -158,6 +158,46 @@ paths:
                         first_time: {type: string, format: date-time}
                         last_time: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/health:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getChannelHealth
+      tags: [channels]
+      summary: Get how a channel's source has arrived in about the last 20 s
+      description: A read token suffices, and a page of any origin may ask.
+      responses:
+        "200":
+          description: The health. Its numbers are 0 while the channel is offline.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [channel, state, arrival_rate, bitrate, frame_rate, keyframe_interval_seconds, dropped_frames, warnings]
+                properties:
+                  channel: {type: string}
+                  state: {type: string, enum: [healthy, starving, offline, disabled], description: "`starving`: no segment for 8 s, or two intervals in a row below 0.9 of real time."}
+                  arrival_rate: {type: number, description: Seconds of media that arrive in a second; 0 before the second segment.}
+                  bitrate: {type: integer, description: "Bits per second of media, as stored in MPEG-TS."}
+                  frame_rate: {type: number, description: Frames that have arrived per second of media.}
+                  nominal_frame_rate: {type: number, description: "The rate of the usual step between frames. Beyond 30% of drops, it is the mean rate."}
+                  dropped_frames: {type: integer, description: "Frames that the nominal rate implies within `measured_seconds`, and that have not arrived."}
+                  discontinuities: {type: integer, description: Reconnects and jumps of the timestamps.}
+                  measured_seconds: {type: number}
+                  silence_seconds: {type: number, description: Since the last segment.}
+                  pace: {type: string, enum: [steady, uncertain, starving], description: "`uncertain` follows the first segment or a single stall."}
+                  width: {type: integer}
+                  height: {type: integer}
+                  keyframe_interval_seconds: {type: number, description: A change can take a minute to show.}
+                  warnings: {type: array, items: {type: string}}
+                  last_disconnect: {type: object, description: As in the channel.}
+        default: {$ref: "#/components/responses/Error"}
+    options:
+      operationId: getHealthPreflight
+      tags: [channels]
+      summary: Answer a CORS preflight request
+      security: []
+      responses:
+        "204": {description: The request is allowed.}
   /v1/channels/{channel}/rotate-key:
     parameters: [{$ref: "#/components/parameters/channel"}]
     post:
@@ -643,7 +683,10 @@ paths:
     post:
       operationId: createToken
       tags: [access]
-      summary: Create an admin token or a join token
+      summary: Create an admin token, a join token or a read token
+      description: >-
+        A read token may get channels, their health and history, pools, their usage, and workers. With `channel` it may get only that channel's health, and ends with the channel.
+        With `pool` it may get only that pool's usage. Anything else answers 403. It is forgotten a day after its expiry.
       requestBody:
         required: true
         content:
@@ -652,8 +695,9 @@ paths:
               type: object
               required: [role]
               properties:
-                role: {type: string, enum: [admin, join]}
-                pool: {type: string, description: Only for a join token. A new name creates the pool.}
+                role: {type: string, enum: [admin, join, read]}
+                pool: {type: string, description: "For a join token, a new name creates the pool."}
+                channel: {type: string, description: Only for a read token.}
                 description: {type: string, maxLength: 200, description: At most 200 bytes of UTF-8.}
                 expires_in: {type: string, description: No expiry if absent., examples: [720h]}
       responses:
@@ -833,6 +877,76 @@ paths:
         content: {application/json: {schema: {type: object, required: [disabled], properties: {disabled: {type: boolean}}}}}
       responses:
         "200": {$ref: "#/components/responses/Pool"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/usage:
+    parameters: [{name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}]
+    get:
+      operationId: getPoolUsage
+      tags: [access]
+      summary: Get the core-seconds that a pool has lent
+      description: >-
+        Usage is recorded every 5 s, later kept by the minute, and after 15 minutes by the hour, for at least 400 days. A bound within such a period gets its share, so adjacent intervals add up.
+        A server's crash loses its last 5 s, or 5 s for each 20 pools. A backup holds no usage.
+      parameters:
+        - {name: from, in: query, description: "An RFC 3339 time, or a date in UTC. Default: the first record.", schema: {type: string}}
+        - {name: to, in: query, description: "Likewise, and excluded. Default: now.", schema: {type: string}}
+      responses:
+        "200":
+          description: The usage.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pool, from, to, core_seconds]
+                properties:
+                  pool: {type: string}
+                  from: {type: string, format: date-time}
+                  to: {type: string, format: date-time}
+                  core_seconds:
+                    type: object
+                    required: [lent, used, discarded]
+                    properties:
+                      lent: {type: number, description: The slots that workers claimed while they were heard.}
+                      used: {type: number, description: "Slot time of results that arrived while their job was open, and of checks."}
+                      discarded: {type: number, description: "Slot time of attempts that were cancelled, late, failed or lost."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers:
+    get:
+      operationId: listWorkers
+      tags: [access]
+      summary: List a page of the attached workers, by ID
+      parameters:
+        - {name: pool, in: query, schema: {type: string}}
+        - {name: search, in: query, description: A part of the name., schema: {type: string}}
+        - {name: after, in: query, description: "The previous page's `next`.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 25000, default: 100}}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [workers, total]
+                properties:
+                  total: {type: integer}
+                  next: {type: string, description: Absent on the last page.}
+                  missing_servers: {type: array, items: {type: string}, description: "Servers that did not answer, whose workers are missing."}
+                  workers:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        name: {type: string}
+                        pool: {type: string}
+                        server: {type: string}
+                        state: {type: string, enum: [active, silent, leaving, on_trial]}
+                        slot_count: {type: integer}
+                        job_count: {type: integer, description: Bundles that occupy a slot or wait for one.}
+                        encoder: {type: string, description: "The program that encodes, such as `sparecast-encoder` or `ffmpeg`, or else the cluster's `encoder.kind`."}
+                        fallback_reason: {type: string, description: Why the worker does not use `sparecast-encoder`.}
+                        connected_seconds: {type: integer, description: To this server.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -1257,8 +1371,9 @@ components:
       required: [id, role, created_at]
       properties:
         id: {type: string}
-        role: {type: string, enum: [admin, join]}
+        role: {type: string, enum: [admin, join, read]}
         pool: {type: string}
+        channel: {type: string}
         description: {type: string}
         created_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time}

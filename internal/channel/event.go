@@ -32,11 +32,13 @@ const EventVersion = 1
 // Event is a change in whether a channel is playable, and the body of a webhook.
 type Event struct {
 	Version int `json:"version"`
-	// ID is unique. The IDs of one channel sort in the order of its events.
-	ID        string          `json:"id"`
-	Type      string          `json:"type"`
-	Channel   string          `json:"channel"`
-	Broadcast string          `json:"broadcast"`
-	Time      time.Time       `json:"time"` // Wall clock of the shard's owner; informational.
+	// ID is unique.
+	ID        string    `json:"id"`
+	Type      string    `json:"type"`
+	Channel   string    `json:"channel"`
+	Broadcast string    `json:"broadcast"`
+	Time      time.Time `json:"time"` // Wall clock of the shard's owner; informational.
+	// Reason explains EventStarving and EventRefused.
+	Reason    string          `json:"reason,omitempty"`
 	Recording *ReadyRecording `json:"recording,omitempty"`
 }

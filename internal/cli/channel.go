@@ -19,6 +19,7 @@ func newChannelCommand() *cobra.Command {
 		newChannelSwitchCommand("disable", "Ban a channel: disconnect its publisher and stop serving it", true),
 		newChannelSwitchCommand("enable", "Lift a channel's ban", false),
 		newChannelListCommand(),
+		newChannelHealthCommand(),
 		newPlaybackTokenCommand(),
 		newOperatorCommand(
 			&cobra.Command{Use: "get NAME", Aliases: []string{"show", "status"}, Short: "Show a channel's input and recent segments", Args: cobra.ExactArgs(1)},

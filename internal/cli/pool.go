@@ -18,6 +18,7 @@ func newPoolCommand() *cobra.Command {
 				return client.ListPools(ctx)
 			},
 			func(w io.Writer, list admin.PoolList) { printPools(w, list.Pools...) }),
+		newPoolUsageCommand(),
 		newPoolSwitchCommand("disable", "Disconnect a pool's workers and refuse its join tokens", true),
 		newPoolSwitchCommand("enable", "Accept a pool's workers again", false),
 	)

@@ -16,7 +16,7 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	return newCommandGroup("token", "Manage admin tokens and workers' join tokens",
+	return newCommandGroup("token", "Manage admin tokens, read tokens and workers' join tokens",
 		newTokenCreateCommand(),
 		newOperatorCommand(&cobra.Command{Use: "list", Short: "List tokens, without their secrets", Args: cobra.NoArgs},
 			func(ctx context.Context, client *admin.Client, _ []string) (admin.TokenList, error) {
@@ -44,7 +44,7 @@ func newTokenRevokeCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "create {--pool NAME | --admin}",
+		Use:     "create {--pool NAME | --admin | --read [--channel NAME | --pool NAME]}",
 		Short:   "Create a token and print its secret, which cannot be read again",
 		Example: "  (umask 077; sparecast token create --pool ci --expires-in 720h > ci.token)",
 		Args:    cobra.NoArgs,
@@ -52,9 +52,12 @@ func newTokenCreateCommand() *cobra.Command {
 	request, flags := admin.TokenRequest{Role: registry.RoleJoin}, command.Flags()
 	flags.StringVar(&request.Pool, "pool", "", "create a join token for the pool with this `name`")
 	isAdmin := flags.Bool("admin", false, "create an admin token")
+	isReader := flags.Bool("read", false, "create a read token, for all channels and pools, or only the health of --channel or the usage of --pool")
+	channelName := flags.String("channel", "", "limit a read token to the channel with this `name`")
 	flags.StringVar(&request.ExpiresIn, "expires-in", "", "lifetime as a `duration` such as 720h (default: no expiry)")
 	flags.StringVar(&request.Description, "description", "", "`text` shown by 'token list'")
-	command.MarkFlagsOneRequired("pool", "admin")
+	command.MarkFlagsOneRequired("pool", "admin", "read")
+	command.MarkFlagsMutuallyExclusive("read", "admin")
 	command.MarkFlagsMutuallyExclusive("pool", "admin")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (admin.CreatedToken, error) {
 		if flags.Changed("expires-in") && request.ExpiresIn == "" {
@@ -62,6 +65,12 @@ func newTokenCreateCommand() *cobra.Command {
 		}
 		if *isAdmin {
 			request.Role = registry.RoleAdmin
+		}
+		if flags.Changed("pool") && request.Pool == "" {
+			return admin.CreatedToken{}, errors.New("--pool is empty; give a pool's name")
+		}
+		if request.Channel = selectIfChanged(command, "channel", channelName); *isReader {
+			request.Role = registry.RoleRead
 		}
 		return client.CreateToken(ctx, request)
 	}, func(w io.Writer, token admin.CreatedToken) {
@@ -71,7 +80,7 @@ func newTokenCreateCommand() *cobra.Command {
 }
 
 func printTokens(w io.Writer, list admin.TokenList) {
-	fmt.Fprintln(w, "ID\tROLE\tPOOL\tSTATE\tCREATED\tDESCRIPTION")
+	fmt.Fprintln(w, "ID\tROLE\tPOOL OR CHANNEL\tSTATE\tCREATED\tDESCRIPTION")
 	for _, token := range list.Tokens {
 		state := "valid"
 		switch {
@@ -82,6 +91,6 @@ func printTokens(w io.Writer, list admin.TokenList) {
 		case !token.ExpiresAt.IsZero():
 			state = "valid until " + token.ExpiresAt.Format(time.RFC3339)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Role, cmp.Or(token.Pool, "-"), state, token.CreatedAt.Format(time.RFC3339), escapeText(token.Description))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Role, cmp.Or(token.Pool, token.Channel, "-"), state, token.CreatedAt.Format(time.RFC3339), escapeText(token.Description))
 	}
 }

@@ -83,6 +83,7 @@ func newWorkerCommand() *cobra.Command {
 		Use: idleCommandName, Short: "Compute for a worker's synthetic encoder", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return synthetic.ServeIdleProcess(os.Stdin, os.Stdout) },
 	})
+	command.AddCommand(newWorkerListCommand())
 	return command
 }
 

@@ -98,6 +98,8 @@ type Options struct {
 	WaitForCore func(isStart bool)
 	// DerivePassphrase, if set, returns the passphrase of a channel's encrypted SRT callers.
 	DerivePassphrase func(channel.Channel) string
+	// OnRefusal, if set, learns why a channel's publisher was turned away. It must not block.
+	OnRefusal func(target channel.Channel, reason string)
 	// GetLatencyMode, if set, returns the mode of the channels that set none.
 	GetLatencyMode func() channel.LatencyMode
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
@@ -198,6 +200,7 @@ func (s *Service) ClosePublishers(ctx context.Context) error {
 func (s *Service) recordRefusal(target channel.Channel, protocol string, err error) {
 	status := getHTTPStatus(err)
 	s.metrics.countRefusal(protocol, status)
+	s.notifyRefusal(target, err)
 	// Anybody can cause an unauthenticated refusal, and a retryable one comes in large numbers.
 	level, isRoutine := slog.LevelWarn, isAbandonedUpload(err) || status == http.StatusPreconditionFailed
 	if target.ID == 0 || status == http.StatusUnauthorized || isRetryable(err) || isRoutine {

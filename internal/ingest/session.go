@@ -186,6 +186,7 @@ func (s *session) finishStream(err error, group *sync.WaitGroup) error {
 		s.service.metrics.countRefusal(s.protocol, getHTTPStatus(err))
 		s.logger.Warn("publisher disconnected", "segment_count", s.savedCount.Load(), "error", err)
 		s.recordDisconnect(err.Error())
+		s.service.notifyRefusal(s.channel, err)
 		return err
 	}
 	s.logger.Info(reasonCleanEnd, "segment_count", s.savedCount.Load())

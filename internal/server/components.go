@@ -22,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/usage"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -208,9 +209,13 @@ func (s *server) buildHandlers() (err error) {
 	if err != nil {
 		return err
 	}
+	s.usage = usage.New(usage.Options{ServerName: s.config.Name, TakeUsage: s.dispatcher.TakeUsage, Store: s.metadata, Logger: s.logger, Registerer: s.metrics})
+	s.reporter = webhook.NewReporter(webhook.ReporterOptions{
+		IsEnabled: s.hasWebhook, ListPublishers: s.shards.ListPublishers, IsLive: s.registry.IsLive, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,
+	})
 	s.admin, err = admin.NewHandler(admin.Options{
 		DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder,
-		GetLatencyMode: s.getLatencyMode, ResolveSettings: s.describeSettings, Logger: s.logger,
+		GetLatencyMode: s.getLatencyMode, ResolveSettings: s.describeSettings, Lenders: lenders{s.usage, s}, Logger: s.logger,
 	})
 	return err
 }

@@ -106,4 +106,5 @@ func (s *server) leave() {
 	if err := s.membership.Leave(ctx); err != nil {
 		s.logger.Warn("announcing the stop failed", "error", err)
 	}
+	s.usage.Flush(ctx)
 }

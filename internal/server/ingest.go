@@ -37,8 +37,8 @@ func (s *server) buildIngest() (err error) {
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetRevision: s.membership.GetRevision, RefusesHedges: s.newHedgeFilter(),
-		WaitForCore: s.waitForCore,
-		IsIsolated:  s.isCutOff, IsDraining: s.drain.isActive, Logger: s.logger, Registerer: s.metrics,
+		WaitForCore: s.waitForCore, OnRefusal: s.reporter.RecordRefusal,
+		IsIsolated: s.isCutOff, IsDraining: s.drain.isActive, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
 	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -37,6 +38,7 @@ func (s *server) newPeerHandler() http.Handler {
 	getServerReport.Handle(mux, s.buildReport)
 	getTimeline.Handle(mux, s.getTimeline)
 	getNeighborReport.Handle(mux, s.buildNeighborReport)
+	listWorkers.Handle(mux, s.listWorkers)
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	filterPendingSegments.Handle(mux, s.filterPendingSegments)
 	listClockSamples.Handle(mux, s.listClockSamples)
@@ -91,6 +93,7 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
+	router.HandleFunc("OPTIONS /v1/channels/{channel}/health", admin.ServeHealthPreflight)
 	router.HandleFunc("POST /v1/seed", s.admin.NewSeedHandler(s.secrets.ClusterSecret))
 	router.HandleFunc("GET /v1/channels/{channel}/thumbnail", s.admin.RequireAdmin(s.origin.ServeOperatorThumbnail))
 	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))

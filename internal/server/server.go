@@ -31,6 +31,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
+	"github.com/pocket-arena/sparecast/internal/operations/usage"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
@@ -77,6 +78,8 @@ type server struct {
 	admin      *admin.Handler
 	history    dashboard.History
 	outcomes   outcomes.Log
+	usage      *usage.Ledger
+	reporter   *webhook.Reporter
 	webhooks   *webhook.Sender // Nil without a webhook secret.
 
 	isStarted           atomic.Bool
@@ -219,6 +222,8 @@ func (s *server) start(ctx context.Context) error {
 	})
 	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.sampleStatus) })
 	s.runTask(s.deleteExpiredOutcomes)
+	s.runTask(s.usage.Run)
+	s.runTask(s.reporter.Run)
 	if s.webhooks != nil {
 		s.runTask(s.webhooks.Run)
 	}

@@ -259,6 +259,7 @@ func (c Confirmation) DescribeChannel(id channel.ID) (timeline.Description, erro
 	if state := s.channels[id]; state != nil {
 		description := state.log.Describe()
 		description.Silence = state.log.GetSilence(c.manager.options.Now())
+		description.Health = state.log.MeasureHealth(c.manager.options.Now())
 		return description, nil
 	}
 	return timeline.Description{Segments: []timeline.SegmentDescription{}, CanNameParts: c.manager.GetFormatVersion() >= timeline.SessionVersion}, nil

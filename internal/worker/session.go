@@ -105,8 +105,13 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 	ticker := time.NewTicker(workerproto.HeartbeatInterval)
 	defer ticker.Stop()
 	var heartbeat workerproto.Heartbeat
+	var reported workerproto.EncoderStatus
 	for {
 		s.worker.fillHeartbeat(&heartbeat)
+		heartbeat.Encoder = workerproto.EncoderStatus{}
+		if status := describeEncoder(s.worker.encoder); status != reported { // The encoder is replaced only between sessions.
+			heartbeat.Encoder, reported = status, status
+		}
 		heartbeat.RequestsReply = s.needsReply.Swap(false) || s.silentTicks.Load() >= replyRequestTicks
 		if s.stream.Send(&heartbeat) != nil {
 			return

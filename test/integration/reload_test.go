@@ -79,7 +79,7 @@ func TestSIGHUPReloadsTheClusterCertificateAndTheConfiguration(t *testing.T) {
 	c.waitUntil("the restarted server has joined", func() bool { return strings.Count(c.readFile(other.LogPath), "server started") == 2 })
 }
 
-func TestWebhookIsSetWithoutARestart(t *testing.T) {
+func TestWebhookIsSetWithoutARestartAndReportsPublishers(t *testing.T) {
 	t.Parallel()
 	site := startReceiver(t)
 	c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) { configuration.Secrets.WebhookSecretFile = site.secretPath })
@@ -88,4 +88,7 @@ func TestWebhookIsSetWithoutARestart(t *testing.T) {
 	c.startWorkers(baseURL, 2, 1)
 	c.uploadSegment(baseURL, "news", c.createChannel("news"), 0)
 	c.waitForEvent(site, "news", channel.EventStarted)
+	require.Equal(t, http.StatusUnauthorized, c.sendRequestWithToken(http.MethodPut, baseURL+"/v1/ingest/news/b/0", "", "wrong-key").status)
+	require.Contains(t, c.waitForEvent(site, "news", channel.EventRefused).Reason, "stream key")
+	c.waitForEvent(site, "news", channel.EventStarving)
 }

@@ -3,6 +3,7 @@ package timeline
 import (
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -31,6 +32,8 @@ type Description struct {
 	CanNameParts bool `json:"can_name_parts,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
+	// Health is the result of MeasureHealth, which the owner adds.
+	Health *channel.Health `json:"health,omitempty"`
 }
 
 // SegmentDescription is one source segment with its renditions.

@@ -59,7 +59,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
 		backup := Backup{
 			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
-			Pools: r.GetPools(), Tokens: r.mirror.listTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
+			Pools: r.GetPools(), Tokens: r.mirror.exportTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
 			Ladders: r.mirror.ladders.listValues(),
 		}
 		for record := range r.mirror.channels.iterate() {
@@ -138,7 +138,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		return RestoreResult{}, err
 	}
 	steps = append(steps, ladderSteps...)
-	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
+	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), keyHashes: map[string]string{}}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
@@ -148,11 +148,14 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		if err := r.checkFeatures(settings.Features); err != nil {
 			return RestoreResult{}, fmt.Errorf("channel %q: %w", settings.Name, err)
 		}
-		plan.channelNames[settings.Name] = true
+		plan.keyHashes[settings.Name] = settings.KeyHash
 		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
 	}
 	var finalSteps []func(*restoration)
 	for _, record := range backup.Tokens {
+		if err := r.checkRole(record.Role); err != nil {
+			return RestoreResult{}, err
+		}
 		step := func(s *restoration) { s.restoreToken(*record) }
 		if getCaller(ctx) == record.Hash {
 			finalSteps = append(finalSteps, step) // The backup may revoke the caller's token.
@@ -184,9 +187,9 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 // restorePlan is what the batches of one restore share.
 type restorePlan struct {
 	RestoreOptions
-	nonce        string
-	channelNames map[string]bool // Of the backup.
-	isUnused     bool            // The registry had no channel.
+	nonce     string
+	keyHashes map[string]string // Of the backup's channels, by name.
+	isUnused  bool              // The registry had no channel.
 	// mayLackTombstones says that an unknown channel may have been deleted since the backup.
 	mayLackTombstones bool
 }
@@ -280,7 +283,7 @@ func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSe
 func (s *restoration) releaseKey(keyHash string) bool {
 	name := *s.keyOwners.getDrafted(s.draft, keyHash)
 	owner := s.channels.getDrafted(s.draft, name)
-	if s.OnConflict != ConflictOverwrite || !s.channelNames[name] || !owner.exists() {
+	if s.OnConflict != ConflictOverwrite || s.keyHashes[name] == "" || !owner.exists() {
 		return false
 	}
 	settings := owner.ChannelSettings
@@ -314,9 +317,12 @@ func (m *mirror) isSeededPool(pool Pool) bool {
 
 func (s *restoration) restoreToken(record token) {
 	switch existing := s.tokens.getDrafted(s.draft, record.Hash); {
+	case !s.rebindScope(&record) && record.RevokedAt.IsZero():
+		s.result.Skipped++
+		return
 	case existing == nil:
 		s.result.Created++
-	case existing.RevokedAt.IsZero() && (!record.RevokedAt.IsZero() || existing.isSeedOf(record)):
+	case existing.RevokedAt.IsZero() && (!record.RevokedAt.IsZero() || existing.isSeedOf(record) || existing.ChannelID != record.ChannelID):
 		s.result.Overwritten++
 	default:
 		s.result.Unchanged++

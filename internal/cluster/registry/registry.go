@@ -124,6 +124,7 @@ func (r *Registry) Run(ctx context.Context) {
 	group.Go(func() { r.runWrites(ctx) })
 	group.Go(func() { runPeriodically(ctx, statusFlushInterval, r.flushStatuses) })
 	group.Go(func() { runPeriodically(ctx, tombstoneLifetime/4, r.deleteExpiredTombstones) })
+	group.Go(func() { runPeriodically(ctx, tombstoneLifetime/4, r.deleteObsoleteReadTokens) })
 	if waitForSignal(ctx, hasLiveIDs) == nil && r.addConfiguredTokens(ctx) == nil {
 		close(r.loaded)
 	}

@@ -10,7 +10,9 @@ import (
 func (r *Registry) ExportAdminTokens() []byte {
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
-	data, _ := json.Marshal(slices.DeleteFunc(r.mirror.listTokens(), func(t *token) bool { return t.Role != RoleAdmin })) // No field can fail.
+	tokens := slices.DeleteFunc(slices.Collect(r.mirror.tokens.iterate()), func(t *token) bool { return t.Role != RoleAdmin })
+	slices.SortFunc(tokens, compareTokens)
+	data, _ := json.Marshal(tokens) // No field can fail.
 	return data
 }
 

@@ -6,7 +6,7 @@ import (
 	"maps"
 )
 
-// DefaultSetting, in an update, restores a key's value in the servers' configuration.
+// DefaultSetting is the value in an update that restores a key's value in the servers' configuration.
 const DefaultSetting = "default"
 
 // settingsName is the only record of its collection, so one version covers all keys.

@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
 )
 
 // Token roles.
 const (
 	RoleAdmin = "admin"
 	RoleJoin  = "join"
+	RoleRead  = "read"
 )
 
 const (
@@ -21,21 +24,23 @@ const (
 	maxDescriptionLength = 200
 )
 
-// Token describes an admin token or a worker's join token, without its secret.
+// Token describes a token, without its secret.
 type Token struct {
 	ID          string    `json:"id"` // A prefix of the hash.
 	Role        string    `json:"role"`
-	Pool        string    `json:"pool,omitempty"` // Only for RoleJoin.
+	Pool        string    `json:"pool,omitempty"`    // Of RoleJoin, or the scope of RoleRead.
+	Channel     string    `json:"channel,omitempty"` // The scope of RoleRead.
 	Description string    `json:"description,omitempty"`
 	CreatedAt   time.Time `json:"created_at"`
 	ExpiresAt   time.Time `json:"expires_at,omitzero"` // Compared with each server's wall clock.
 	RevokedAt   time.Time `json:"revoked_at,omitzero"`
 }
 
-// token is never deleted, so that neither the configuration nor a backup can undo a revocation.
+// token is never deleted, unless it is an expired read token, so that neither the configuration nor a backup can undo a revocation.
 type token struct {
 	Token
-	Hash string `json:"sha256"`
+	Hash      string     `json:"sha256"`
+	ChannelID channel.ID `json:"channel_id,omitempty"` // Not in a backup.
 }
 
 // IsValid reports whether the token is neither revoked nor expired.
@@ -56,10 +61,14 @@ func (t Token) validate() error {
 	switch err := validateDescription(t.Description); {
 	case err != nil:
 		return err
+	case t.Role == RoleRead:
+		return t.validateScope()
+	case t.Channel != "":
+		return fmt.Errorf("%w: channel is %.80q, but only a read token has a channel", ErrInvalidArgument, t.Channel)
 	case t.Role == RoleJoin:
 		return validateName("pool", t.Pool)
 	case t.Role != RoleAdmin:
-		return fmt.Errorf("%w: role is %.80q, expected %s or %s", ErrInvalidArgument, t.Role, RoleAdmin, RoleJoin)
+		return fmt.Errorf("%w: role is %.80q, expected %s, %s or %s", ErrInvalidArgument, t.Role, RoleAdmin, RoleJoin, RoleRead)
 	case t.Pool != "":
 		return fmt.Errorf("%w: pool is %.80q, but an admin token has no pool", ErrInvalidArgument, t.Pool)
 	}
@@ -77,15 +86,18 @@ func newToken(properties Token, secret string) token {
 	return token{Token: properties, Hash: hashSecret(secret)}
 }
 
-// CreateToken stores a token with the Role, Pool, Description and ExpiresAt of properties, and
+// CreateToken stores a token with the Role, Pool, Channel, Description and ExpiresAt of properties, and
 // creates its pool if necessary. The secret cannot be read again.
 func (r *Registry) CreateToken(ctx context.Context, properties Token) (created Token, secret string, err error) {
-	if err := properties.validate(); err != nil {
+	if err := cmp.Or(properties.validate(), r.checkRole(properties.Role)); err != nil {
 		return Token{}, "", err
 	}
 	secret = NewTokenSecret(properties.Role)
 	record := newToken(properties, secret)
 	created, err = commitWrite(ctx, r, 2, func(d *draft) (Token, error) {
+		if err := d.bindScope(&record); err != nil {
+			return Token{}, err
+		}
 		d.putToken(record)
 		return record.Token, nil
 	})
@@ -148,10 +160,10 @@ func (r *Registry) ListTokens(ctx context.Context) ([]Token, error) {
 	})
 }
 
-func (m *mirror) listTokens() []*token {
-	return slices.SortedFunc(m.tokens.iterate(), func(a, b *token) int {
-		return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), strings.Compare(a.ID, b.ID))
-	})
+func (m *mirror) listTokens() []*token { return slices.SortedFunc(m.tokens.iterate(), compareTokens) }
+
+func compareTokens(a, b *token) int {
+	return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), strings.Compare(a.ID, b.ID))
 }
 
 // AuthenticateAdmin returns ErrInvalidToken unless secret is a valid admin token. It needs no quorum, so it

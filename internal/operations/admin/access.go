@@ -20,10 +20,11 @@ type PoolList struct {
 
 // TokenRequest is the body of POST /v1/tokens.
 type TokenRequest struct {
-	Role        string `json:"role"`
-	Pool        string `json:"pool,omitempty"`
-	Description string `json:"description,omitempty"`
-	ExpiresIn   string `json:"expires_in,omitempty"` // A duration such as 720h; empty for no expiry.
+	Role        string  `json:"role"`
+	Pool        string  `json:"pool,omitempty"`
+	Channel     *string `json:"channel,omitempty"`
+	Description string  `json:"description,omitempty"`
+	ExpiresIn   string  `json:"expires_in,omitempty"` // A duration such as 720h; empty for no expiry.
 }
 
 // CreatedToken is the response of POST /v1/tokens.
@@ -86,6 +87,11 @@ func (h *Handler) createToken(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	properties := registry.Token{Role: request.Role, Pool: request.Pool, Description: request.Description}
+	if request.Channel != nil { // An empty name, as from an unset variable, must not give access to all channels.
+		if properties.Channel = *request.Channel; properties.Channel == "" {
+			return 0, nil, fmt.Errorf("%w: channel is empty; name one or omit the field", registry.ErrInvalidArgument)
+		}
+	}
 	if request.ExpiresIn != "" {
 		lifetime, err := time.ParseDuration(request.ExpiresIn)
 		if err != nil || lifetime <= 0 {
@@ -95,7 +101,7 @@ func (h *Handler) createToken(r *http.Request) (int, any, error) {
 	}
 	token, secret, err := h.registry.CreateToken(r.Context(), properties)
 	if err == nil {
-		h.logChange(r, "token created", "token_id", token.ID, "role", token.Role, "pool", token.Pool)
+		h.logChange(r, "token created", "token_id", token.ID, "role", token.Role, "pool", token.Pool, "channel", token.Channel)
 	}
 	return http.StatusCreated, CreatedToken{token, secret}, err
 }

@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"os"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -54,6 +53,7 @@ type Options struct {
 	Logger      *slog.Logger
 	// DerivePassphrase, if set, returns a channel's SRT passphrase.
 	DerivePassphrase func(channel.Channel) string
+	Lenders          Lenders
 	// ResolveSettings returns the values in effect under the overrides, by key.
 	ResolveSettings func(overrides registry.Settings) map[string]any
 	// GetLatencyMode, if set, returns the cluster's default.
@@ -69,6 +69,7 @@ type Handler struct {
 	logger      *slog.Logger
 
 	derivePassphrase func(channel.Channel) string
+	lenders          Lenders
 	resolveSettings  func(registry.Settings) map[string]any
 	getLatencyMode   func() channel.LatencyMode
 	archive          *archive.Service
@@ -81,7 +82,7 @@ func NewHandler(options Options) (*Handler, error) {
 	}
 	return &Handler{
 		registry: options.Registry, describer: options.Describer, collectRuns: options.CollectRuns, ladder: options.Ladder, logger: options.Logger,
-		derivePassphrase: options.DerivePassphrase, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
+		derivePassphrase: options.DerivePassphrase, lenders: options.Lenders, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
 	}, nil
 }
 
@@ -100,15 +101,13 @@ func validateQuery(r *http.Request, knownNames []string) error {
 	if err != nil {
 		return fmt.Errorf("%w: query: %w", registry.ErrInvalidArgument, err)
 	}
-	for name := range values {
-		if r.Method != http.MethodGet && r.Method != http.MethodHead && !slices.Contains(knownNames, name) {
-			return fmt.Errorf("%w: unknown parameter %.80q; the route's parameters are %q", registry.ErrInvalidArgument, name, knownNames)
-		}
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return nil
 	}
-	return nil
+	return rejectUnknownParameters(values, knownNames...)
 }
 
-// RegisterRoutes registers the routes, each behind RequireAdmin.
+// RegisterRoutes registers the routes, each behind requireRole.
 func (h *Handler) RegisterRoutes(router httpapi.Router) {
 	h.registerExports(router)
 	for pattern, serve := range map[string]route{
@@ -136,6 +135,9 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"GET /v1/pools":                               h.listPools,
 		"GET /v1/pools/{pool}":                        h.getPool,
 		"PUT /v1/pools/{pool}":                        h.putPool,
+		healthPattern:                                 h.getChannelHealth,
+		usagePattern:                                  h.getPoolUsage,
+		"GET /v1/workers":                             h.listWorkers,
 		"GET /v1/tokens":                              h.listTokens,
 		"POST /v1/tokens":                             h.createToken,
 		"DELETE /v1/tokens/{id}":                      h.revokeToken,
@@ -145,7 +147,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"GET /v1/backup":                              h.createBackup,
 		"POST /v1/restore":                            h.restoreBackup,
 	} {
-		router.HandleFunc(pattern, h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
+		handle := h.requireRole(pattern, func(w http.ResponseWriter, r *http.Request) {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
 			if err := validateQuery(r, writeParameters[pattern]); err != nil {
 				WriteError(w, err)
@@ -164,7 +166,11 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 			default:
 				httpapi.WriteJSON(w, status, body)
 			}
-		}))
+		})
+		if pattern == healthPattern {
+			handle = allowAnyOrigin(handle)
+		}
+		router.HandleFunc(pattern, handle)
 	}
 }
 
@@ -173,6 +179,9 @@ func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		secret := httpapi.GetBearerToken(r)
 		err := h.registry.AuthenticateAdmin(r.Context(), secret)
+		if errors.Is(err, registry.ErrInvalidToken) && h.registry.IsReadToken(secret) {
+			err = fmt.Errorf("%w: this route needs an admin token, not a read token", registry.ErrForbidden)
+		}
 		if h.registry.IsSeedPending() {
 			w.Header().Set(seedHeader, "pending")
 		}
@@ -212,6 +221,8 @@ func WriteError(w http.ResponseWriter, err error) {
 	case errors.Is(err, registry.ErrInvalidToken):
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		status, err = http.StatusUnauthorized, fmt.Errorf("admin %w", err)
+	case errors.Is(err, registry.ErrForbidden):
+		status = http.StatusForbidden
 	case errors.Is(err, errBodyTimeout):
 		status = http.StatusRequestTimeout
 	case errors.Is(err, registry.ErrInvalidArgument), errors.Is(err, archive.ErrInvalidArgument):

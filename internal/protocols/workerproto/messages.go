@@ -119,6 +119,8 @@ type Heartbeat struct {
 	// RequestsReply asks for an Update, by which the worker detects a silent server.
 	RequestsReply bool
 	Attempts      []Attempt
+	// Encoder, from version 4 on, is zero unless the heartbeat is the first of its session, or it has changed.
+	Encoder EncoderStatus
 	// Stream, from StreamVersion on and if it has an ID, replaces all other fields.
 	Stream StreamOutput
 }
@@ -134,6 +136,9 @@ func (h *Heartbeat) CodeFields(c *wire.Codec) {
 	wire.Int(c, &h.GracePeriod)
 	wire.Bool(c, &h.RequestsReply)
 	wire.Slice(c, &h.Attempts, (*Attempt).CodeFields)
+	if c.Version() >= 4 {
+		h.Encoder.CodeFields(c)
+	}
 	if c.IsDecoding() && (h.Slots < 0 || h.Slots > MaxSlots || len(h.Attempts) > MaxAttempts) {
 		c.Fail("heartbeat has %d slots and %d attempts, expected at most %d and %d", h.Slots, len(h.Attempts), MaxSlots, MaxAttempts)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/lending"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
@@ -64,6 +65,7 @@ type Dispatcher struct {
 	transferCounts     map[transferKey]int
 	quarantine         quarantine
 	delegation         delegation
+	usage              map[string]lending.CoreSeconds // By pool, since TakeUsage.
 	isStopped          bool
 }
 
@@ -80,10 +82,6 @@ func New(options Options) (*Dispatcher, error) {
 	if options.Encoder.Kind == encoder.KindFFmpeg {
 		costs = scheduler.NewCodecCosts()
 	}
-	jobScheduler, err := scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval, Costs: &costs})
-	if err != nil {
-		return nil, err
-	}
 	poller, err := socket.NewPoller()
 	if err != nil {
 		return nil, err
@@ -94,7 +92,7 @@ func New(options Options) (*Dispatcher, error) {
 		options:            options,
 		logger:             options.Logger,
 		signer:             signer,
-		scheduler:          jobScheduler,
+		usage:              map[string]lending.CoreSeconds{},
 		tracker:            shedding.NewTracker(),
 		held:               heldSlices{jobs: map[job.ID]map[media.Slice]heldSlice{}},
 		verification:       verification.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
@@ -106,6 +104,10 @@ func New(options Options) (*Dispatcher, error) {
 		transferCounts:     make(map[transferKey]int),
 		trialJobs:          trialJobs{latest: make(map[channel.ID]job.Job)},
 		quarantine:         quarantine{endTimes: make(map[WorkerName]time.Duration)},
+	}
+	d.scheduler, err = scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval, Costs: &costs, OnSlotTime: d.recordSlotTime})
+	if err != nil {
+		return nil, err
 	}
 	d.metrics = newMetrics(d)
 	return d, nil

@@ -22,7 +22,7 @@ const heartbeatBurst = 100
 // runSession serves a control stream until it fails or is closed.
 func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
 	defer s.stream.Close()
-	s.encoderSettings = welcome.Encoder
+	s.encoderSettings, s.listedID, s.joinedAt = welcome.Encoder, formatListedID(s), monotonic.Now()
 	var heartbeat workerproto.Heartbeat
 	timeout := time.AfterFunc(sessionTimeout, s.stream.Close)
 	err := s.stream.Send(welcome)
@@ -94,6 +94,10 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 		return
 	}
 	now := monotonic.Now()
+	s.recordLentTime(now)
+	if heartbeat.Encoder.Program != "" {
+		s.encoderStatus = heartbeat.Encoder
+	}
 	s.lastHeard = now
 	if heartbeat.Slots != s.slots {
 		s.slots = heartbeat.Slots

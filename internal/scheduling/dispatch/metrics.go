@@ -24,7 +24,7 @@ func newMetrics(d *Dispatcher) *metrics {
 		}, []string{"outcome"}),
 		endedSessions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sparecast_worker_sessions_ended_total",
-			Help: "Worker sessions by the reason for their end: disconnected, silent, moved, released, revoked or quarantined.",
+			Help: "Worker sessions by the reason for their end: disconnected, silent, moved, released, revoked, quarantined or reconfigured.",
 		}, []string{"reason"}),
 		thumbnails: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sparecast_thumbnails_total",

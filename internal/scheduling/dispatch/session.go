@@ -18,6 +18,7 @@ import (
 // only while queued messages are being written.
 type session struct {
 	identity        workerproto.Identity
+	listedID        string // As in lending.Worker.
 	joinToken       string
 	unreachable     cluster.ServerID // As in scheduler.Worker.
 	isNew           bool             // The worker has sent workerproto.NewWorkerHeader.
@@ -29,10 +30,13 @@ type session struct {
 	expectedOutputCount atomic.Int64
 
 	// Dispatcher.mutex guards these fields.
-	id        scheduler.WorkerID
-	lastHeard time.Duration
-	slots     int
-	isLeaving bool
+	id            scheduler.WorkerID
+	lastHeard     time.Duration
+	encoderStatus workerproto.EncoderStatus
+	joinedAt      time.Duration
+	lentTime      time.Duration // Slot time since the last TakeUsage.
+	slots         int
+	isLeaving     bool
 	// encodedBundles are the attempts of the latest heartbeat whose encode had finished, and previousBundles those of the one before.
 	encodedBundles, previousBundles map[job.Bundle]bool
 	progress                        []scheduler.Progress // Reused for each heartbeat.

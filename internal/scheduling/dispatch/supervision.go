@@ -154,6 +154,7 @@ func (d *Dispatcher) removeSession(s *session, reason endReason) {
 	if d.sessions[s.id] != s {
 		return
 	}
+	d.collectLentTime(s)
 	delete(d.sessions, s.id)
 	delete(d.sessionsByIdentity, s.identity)
 	d.scheduler.RemoveWorker(monotonic.Now(), s.id)

@@ -37,6 +37,10 @@ type attempt struct {
 	isExploration bool
 	// probeTimeout is the encode time within which the attempt resumes its suspended channel, or 0. It is cancelled at probeEndsAt.
 	probeTimeout, probeEndsAt time.Duration
+	// encodingSince is when the attempt is assumed to have got its slots.
+	encodingSince time.Duration
+	// isDelivered is set once the results have arrived for a job that was open.
+	isDelivered bool
 	// isCheck is set if the worker verifies a result. Such an attempt has no segment.
 	isCheck bool
 	// isFirstTry is set if no loss or long wait had shortened the time for the attempt.
@@ -131,6 +135,7 @@ func (s *Scheduler) endAttempt(a *attempt) {
 	} else {
 		s.checkEncode(a, 0)
 	}
+	s.accountAttempt(a)
 	a.worker.readMeter(s.now)
 	a.worker.attempts = slices.DeleteFunc(a.worker.attempts, isEnded)
 	if a.isInherited {
@@ -208,6 +213,7 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 		if a := w.findAttempt(bundle); a != nil {
 			if s.finishEncode(a, encodeTime); a.segment != nil {
 				s.recordSuccess(a)
+				a.isDelivered = a.Renditions&a.segment.open != 0
 			}
 			s.endAttempt(a)
 			s.updateWorker(w)

@@ -28,6 +28,8 @@ type Options struct {
 	// Costs are assumed until they are learned. The default is NewPixelCosts.
 	Costs  *Costs
 	Tuning *Tuning
+	// OnSlotTime, if set, receives the slot time of each attempt that ends, and whether its result was used.
+	OnSlotTime func(pool string, seconds float64, isUsed bool)
 }
 
 // Tuning holds the policy parameters. The simulator varies them to measure each mechanism;

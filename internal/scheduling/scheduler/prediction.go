@@ -107,6 +107,7 @@ func (s *Scheduler) predictAttempts(w *worker) {
 		}
 		if a.phase == waiting && len(ends) < slotCount {
 			a.phase, a.observedAt = encoding, max(s.now, a.assignedAt+w.fetchTime)
+			a.encodingSince = a.observedAt
 			a.recentElapsed, a.recentExpected, a.expectedSeconds = initialEvidence, initialEvidence, s.estimateEncodeSeconds(a)
 		}
 		if a.phase == encoding {

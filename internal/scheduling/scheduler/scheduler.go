@@ -78,6 +78,7 @@ const (
 type Scheduler struct {
 	heartbeatInterval, leaseDuration time.Duration
 	tuning                           Tuning
+	onSlotTime                       func(pool string, seconds float64, isUsed bool)
 
 	now               time.Duration
 	leaseClock        time.Duration // Advances with now, except while the server is stalled.
@@ -154,6 +155,7 @@ func New(options Options) (*Scheduler, error) {
 		heartbeatInterval: options.HeartbeatInterval,
 		leaseDuration:     options.LeaseDuration,
 		tuning:            *options.Tuning,
+		onSlotTime:        options.OnSlotTime,
 		workersByID:       map[WorkerID]*worker{},
 		pools:             map[string]*pool{},
 		segments:          map[job.SegmentID]*segment{},

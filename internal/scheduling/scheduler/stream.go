@@ -77,6 +77,7 @@ func (s *Scheduler) RecordStreamPart(now time.Duration, id job.StreamID, busyTim
 	for rendition := range taken.All() {
 		f.settled[rendition] |= job.NewPartMask(index, index+1)
 	}
+	s.accountStreamPart(st, busyTime)
 	st.deliveredDuration, st.busyTime = st.deliveredDuration+f.Parts[index].Duration, min(st.busyTime+min(busyTime, maxJobLifetime), s.now-st.startedAt)
 	st.nextIndex, st.deliveredAt, st.isLate, st.maxSharing = index+1, s.now, false, max(st.maxSharing, st.worker.getSharing())
 	if st.nextIndex == st.EndIndex || f.IsComplete && st.nextIndex == len(f.Parts) {

@@ -1,0 +1,112 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/scheduling/lending"
+)
+
+// maxLentGap is the longest interval between heartbeats that counts as lent. After it, the worker may have joined another server.
+const maxLentGap = timing.Failure
+
+// recordLentTime is called for a heartbeat, before it changes the session. The caller holds the mutex.
+func (s *session) recordLentTime(now time.Duration) {
+	if gap := now - s.lastHeard; gap <= maxLentGap {
+		s.lentTime += time.Duration(s.slots) * gap
+	}
+}
+
+// collectLentTime requires the mutex.
+func (d *Dispatcher) collectLentTime(s *session) {
+	d.addUsage(s.identity.Pool, lending.CoreSeconds{Lent: s.lentTime.Seconds()})
+	s.lentTime = 0
+}
+
+// recordSlotTime is scheduler.Options.OnSlotTime.
+func (d *Dispatcher) recordSlotTime(pool string, seconds float64, isUsed bool) {
+	if isUsed {
+		d.addUsage(pool, lending.CoreSeconds{Used: seconds})
+	} else {
+		d.addUsage(pool, lending.CoreSeconds{Discarded: seconds})
+	}
+}
+
+func (d *Dispatcher) addUsage(pool string, usage lending.CoreSeconds) {
+	if usage != (lending.CoreSeconds{}) {
+		d.usage[pool] = d.usage[pool].Add(usage, 1)
+	}
+}
+
+// TakeUsage returns the usage by pool since its previous call.
+func (d *Dispatcher) TakeUsage() map[string]lending.CoreSeconds {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, s := range d.sessions {
+		d.collectLentTime(s)
+	}
+	usage := d.usage
+	d.usage = map[string]lending.CoreSeconds{}
+	return usage
+}
+
+// ListWorkers returns a page of the attached workers. It selects them without the mutex.
+func (d *Dispatcher) ListWorkers(query lending.WorkerQuery) (page lending.WorkerPage) {
+	d.mutex.Lock()
+	sessions := slices.AppendSeq(make([]*session, 0, len(d.sessions)), maps.Values(d.sessions))
+	d.mutex.Unlock()
+	var selected []*session
+	var boundary string // No greater ID can be on the page.
+	keepFirst := func() {
+		slices.SortFunc(selected, func(a, b *session) int { return strings.Compare(a.listedID, b.listedID) })
+		if len(selected) > query.Limit {
+			selected, page.HasMore = selected[:query.Limit], true
+			boundary = selected[query.Limit-1].listedID
+		}
+	}
+	for _, s := range sessions {
+		if cmp.Or(query.Pool, s.identity.Pool) != s.identity.Pool || !strings.Contains(s.identity.Name, query.Search) {
+			continue
+		}
+		if page.Total++; s.listedID > query.After && (boundary == "" || s.listedID < boundary) {
+			if selected = append(selected, s); len(selected) > 2*query.Limit {
+				keepFirst()
+			}
+		}
+	}
+	keepFirst()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, s := range selected {
+		page.Workers = append(page.Workers, d.describeWorker(s, monotonic.Now()))
+	}
+	return page
+}
+
+func formatListedID(s *session) string {
+	return fmt.Sprintf("%s/%s/%016x", s.identity.Pool, s.identity.Name, s.identity.Instance)
+}
+
+// describeWorker requires the mutex.
+func (d *Dispatcher) describeWorker(s *session, now time.Duration) lending.Worker {
+	worker := lending.Worker{
+		ID: s.listedID, Name: s.identity.Name, Pool: s.identity.Pool, State: "active", SlotCount: s.slots, JobCount: len(s.progress),
+		Encoder: cmp.Or(s.encoderStatus.Program, s.encoderSettings.Kind), FallbackReason: s.encoderStatus.FallbackReason,
+		ConnectedSeconds: int((now - s.joinedAt).Seconds()),
+	}
+	switch {
+	case now-s.lastHeard > maxLentGap:
+		worker.State = "silent"
+	case s.isLeaving:
+		worker.State = "leaving"
+	case s.isOnTrial:
+		worker.State = "on_trial"
+	}
+	return worker
+}

@@ -1,0 +1,34 @@
+package scheduler
+
+import "time"
+
+// accountAttempt reports an attempt's slot time when it ends. The worker's claim counts only up to the time that this server has seen.
+func (s *Scheduler) accountAttempt(a *attempt) {
+	var encodeTime time.Duration
+	switch a.phase {
+	case uploading:
+		encodeTime = a.encodeTime
+	case encoding:
+		end := a.observedAt
+		if a.worker.liveness == responsive {
+			end = s.now
+		}
+		encodeTime = max(0, end-max(a.assignedAt, a.encodingSince))
+	case waiting:
+	}
+	// A check, and a bundle of another server, have no segment and no delivery here.
+	isUsed := a.isDelivered || a.segment == nil && !a.worker.isRemoved
+	s.accountSlotTime(a.worker, float64(a.threads)*a.share*encodeTime.Seconds(), isUsed)
+}
+
+// accountStreamPart precedes the update of st.busyTime. Threads that share a core each count their share of it.
+func (s *Scheduler) accountStreamPart(st *stream, busyTime time.Duration) {
+	seconds := min(busyTime, s.now-st.startedAt-st.busyTime).Seconds()
+	s.accountSlotTime(st.worker, float64(st.Threads)*seconds/max(1, st.worker.getSharing()), true)
+}
+
+func (s *Scheduler) accountSlotTime(w *worker, seconds float64, isUsed bool) {
+	if s.onSlotTime != nil && seconds > 0 {
+		s.onSlotTime(w.pool.name, seconds, isUsed)
+	}
+}

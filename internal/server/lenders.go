@@ -1,0 +1,25 @@
+package server
+
+import (
+	"context"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/operations/usage"
+	"github.com/pocket-arena/sparecast/internal/scheduling/lending"
+)
+
+var listWorkers = peer.Method[lending.WorkerQuery, lending.WorkerPage]("/peer/v1/server/workers")
+
+func (s *server) listWorkers(_ context.Context, query lending.WorkerQuery) (lending.WorkerPage, error) {
+	return s.dispatcher.ListWorkers(query), nil
+}
+
+// lenders implements admin.Lenders.
+type lenders struct {
+	*usage.Ledger
+	server *server
+}
+
+func (l lenders) CollectWorkers(ctx context.Context, query lending.WorkerQuery) (map[string]lending.WorkerPage, []string) {
+	return callAllServers(ctx, l.server, listWorkers, query)
+}
