@@ -685,7 +685,7 @@ paths:
       tags: [access]
       summary: Create an admin token, a join token or a read token
       description: >-
-        A read token may get channels, their health and history, pools, their usage, and workers. With `channel` it may get only that channel's health, and ends with the channel.
+        A read token may get channels, their health and history, pools, their usage, workers and ladders. With `channel` it may get only that channel's health, and ends with the channel.
         With `pool` it may get only that pool's usage. Anything else answers 403. It is forgotten a day after its expiry.
       requestBody:
         required: true
@@ -1037,7 +1037,7 @@ paths:
       tags: [cluster]
       summary: Override keys of the configuration on all servers
       description: >-
-        An absent key keeps its value, and the value `default` restores that of the servers' configuration. A key may also be dotted, as `webhook.url`.
+        An absent key keeps its value, and the string `default`, for a key of any type, restores that of the servers' configuration. A key may also be dotted, as `webhook.url`.
         Servers apply a change at once. For `encoder.ffmpeg` and `encoder.synthetic`, workers reconnect, about 2% of them each second. 409 during an upgrade from 0.3.
       parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
       requestBody:
@@ -1388,8 +1388,8 @@ components:
         reconnect_window: {type: string}
         commit_interval: {type: string}
         latency_mode: {type: string}
-        master_lists_gaps: {type: [boolean, string]}
-        allow_direct_playback: {type: [boolean, string]}
+        master_lists_gaps: {type: boolean}
+        allow_direct_playback: {type: boolean}
         encoder: {type: object, description: All keys but `kind`.}
         webhook: {type: object, description: "`url` needs `secrets.webhook_secret_file` on every server."}
         overridden: {type: array, items: {type: string}, readOnly: true, description: The keys that this API has set.}

@@ -17,7 +17,7 @@ const (
 // readablePatterns are the routes of a read token without a scope. None of them reveals a secret or admits to media.
 var readablePatterns = []string{
 	healthPattern, usagePattern, "GET /v1/channels", "GET /v1/channels/{channel}", "GET /v1/channels/{channel}/history",
-	"GET /v1/pools", "GET /v1/pools/{pool}", "GET /v1/workers",
+	"GET /v1/pools", "GET /v1/pools/{pool}", "GET /v1/workers", "GET /v1/ladders", "GET /v1/ladders/{name}",
 }
 
 // requireRole is RequireAdmin, except that it also accepts the read tokens that may use the route.

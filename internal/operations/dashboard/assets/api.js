@@ -17,7 +17,8 @@
  * @typedef {{age_seconds: number, capacity: number, demand: number, admitted: number, worker_count: number,
  *   renditions: RenditionCounts[]}} Sample
  * @typedef {{interval_seconds: number, samples: Sample[]}} Timeline
- * @typedef {{name: string, viewers: number, priority: number, protected: boolean, disabled: boolean, live: boolean, started_at?: string, ladder: string, max_bitrate: number}} Channel
+ * @typedef {{name: string, viewers: number, priority: number, protected: boolean, disabled: boolean, live: boolean, started_at?: string, ladder: string, max_bitrate: number,
+ *   playback_policy: string}} Channel
  * @typedef {{name: string, renditions: {name: string, audio_only?: boolean}[]}} Ladder
  * @typedef {{channels: Channel[], total: number, next?: string}} ChannelPage
  * @typedef {{name: string, state: string, reason?: string, fallback?: string, pool?: string, worker?: string}} Entry
@@ -50,10 +51,11 @@ export class AuthenticationError extends Error {}
  * @param {string} path
  * @param {AbortSignal} signal
  */
-async function fetchJSON(path, signal) {
+async function fetchJSON(path, signal, method = "GET") {
   let response, body;
   try {
     response = await fetch(path, {
+      method,
       cache: "no-store",
       // A header cannot hold every character; the server refuses the substitute like any wrong token.
       headers: { Authorization: `Bearer ${getToken()?.replace(/[^ -~]/g, "?")}` },
@@ -103,3 +105,30 @@ export const fetchThumbnail = (name, signal) => fetchJSON(`/v1/channels/${encode
 
 /** @type {(signal: AbortSignal) => Promise<{ladders: Ladder[]}>} */
 export const fetchLadders = (signal) => fetchJSON("/v1/ladders", signal);
+
+/**
+ * @typedef {{state: string, arrival_rate: number, frame_rate: number, dropped_frames: number, discontinuities: number, measured_seconds: number}} Health
+ * @typedef {{id: string, name: string, pool: string, server: string, state: string, slot_count: number, job_count: number, encoder: string,
+ *   fallback_reason?: string, connected_seconds: number}} AttachedWorker
+ */
+
+/** @type {(name: string, signal: AbortSignal) => Promise<Health>} */
+export const fetchHealth = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/health`, signal);
+
+/** @type {(name: string, signal: AbortSignal) => Promise<{token: string}>} */
+export const createPlaybackToken = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/playback-tokens`, signal, "POST");
+
+/** @type {(query: URLSearchParams, signal: AbortSignal) => Promise<{workers: AttachedWorker[], total: number, missing_servers?: string[]}>} */
+export const fetchWorkers = (query, signal) => fetchJSON(`/v1/workers?${query}`, signal);
+
+/** @type {(signal: AbortSignal) => Promise<{pools: {name: string}[]}>} */
+export const fetchPools = (signal) => fetchJSON("/v1/pools", signal);
+
+/** @type {(name: string, from: Date, signal: AbortSignal) => Promise<{pool: string, core_seconds: {lent: number, used: number, discarded: number}}>} */
+export const fetchPoolUsage = (name, from, signal) => fetchJSON(`/v1/pools/${encodeURIComponent(name)}/usage?from=${from.toISOString()}`, signal);
+
+/** @type {(signal: AbortSignal) => Promise<{overridden: string[]}>} */
+export const fetchSettings = (signal) => fetchJSON("/v1/settings", signal);
+
+/** @type {(signal: AbortSignal) => Promise<{signing_keys: {id: string, description?: string, created_at: string, revoked_at?: string}[]}>} */
+export const fetchSigningKeys = (signal) => fetchJSON("/v1/signing-keys", signal);

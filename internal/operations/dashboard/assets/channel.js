@@ -2,12 +2,12 @@
 
 import { describeEntry, diagnoseGaps, getOutcome } from "./diagnosis.js";
 import { createElement, createNotice } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatQuantity } from "./format.js";
 import { createHistory } from "./history.js";
 import { createThumbnail } from "./thumbnails.js";
 
 /**
- * @import { Channel, ChannelDetail, ChannelHistory, Input, Segment } from "./api.js"
+ * @import { Channel, ChannelDetail, ChannelHistory, Health, Input, Segment } from "./api.js"
  * @import { Child, Notice } from "./dom.js"
  */
 
@@ -82,8 +82,8 @@ const listInputProperties = (input) => [
 const createPropertyList = (properties) => createElement("dl", {},
   ...properties.filter(([, value]) => value).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
 
-/** @type {(channel: ChannelDetail, history: ChannelHistory) => Child[]} */
-export function createChannelDetail(channel, history) {
+/** @type {(channel: ChannelDetail, history: ChannelHistory, health?: Health) => Child[]} */
+export function createChannelDetail(channel, history, health) {
   const { input, segments, last_disconnect: disconnect } = channel;
   const isOfEarlierBroadcast = disconnect?.broadcast && channel.broadcast && disconnect.broadcast !== channel.broadcast;
   return [
@@ -93,7 +93,10 @@ export function createChannelDetail(channel, history) {
       ["State", createChannelState(channel)],
       ["Viewers", formatCount(channel.viewers)],
       ["Priority", `${channel.priority}${channel.protected ? ", protected" : ""}`],
+      ["Playback", channel.playback_policy === "signed" && "needs a token"],
       ["Broadcast", channel.broadcast],
+      ["Health", !!health?.measured_seconds && `${health.state}: ${health.arrival_rate.toFixed(2)} of real time, ${formatCount(health.frame_rate)} fps, `
+        + `${formatQuantity(health.dropped_frames, "dropped frame")} in ${Math.round(health.measured_seconds)} s`],
       ["Started", channel.started_at && formatDate(channel.started_at)],
       ["Ladder", channel.live && channel.broadcast_ladder && channel.broadcast_ladder !== channel.ladder ? `${channel.broadcast_ladder}; next broadcast: ${channel.ladder}` : channel.ladder],
       ["Bitrate limit", channel.max_bitrate > 0 && `${(channel.max_bitrate / 1e6).toFixed(2)} Mbit/s`],

@@ -1,12 +1,13 @@
 // Sign-in, navigation and polling.
 
-import { AuthenticationError, deleteToken, fetchChannel, fetchChannelHistory, fetchStatus, fetchTimeline, getToken, setToken } from "./api.js";
+import { AuthenticationError, createPlaybackToken, deleteToken, fetchChannel, fetchChannelHistory, fetchHealth, fetchStatus, fetchTimeline, getToken, setToken } from "./api.js";
 import { createChannelDetail } from "./channel.js";
 import { clearChannelDetails, connectChannelControls, refreshChannels, refreshLadders } from "./channels.js";
 import { renderCluster, renderLostConnection } from "./cluster.js";
 import { clearAllContent, getElement, setContent } from "./dom.js";
 import { readFragment, updateFragment } from "./fragment.js";
 import { Freshness } from "./freshness.js";
+import { refreshOperations } from "./operations.js";
 import { Poller } from "./poller.js";
 import { loadRecordingTables } from "./recordings.js";
 import { refreshThumbnails } from "./thumbnails.js";
@@ -19,6 +20,7 @@ const dialog = /** @type {HTMLDialogElement} */ (getElement("channel"));
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 const clusterFreshness = new Freshness("dashboard", "connection");
 const listFreshness = new Freshness("channels", "channels-notice");
+const workerFreshness = new Freshness("workers", "workers-notice");
 const detailFreshness = new Freshness("channel-detail", "channel-notice");
 
 const clusterPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
@@ -52,12 +54,27 @@ const listPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   listFreshness.markCurrent();
 }, (error) => listFreshness.markStale("Cannot list the channels.", error.message));
 
+const operationsPoller = new Poller(5 * POLL_INTERVAL_MS, async (signal) => {
+  await refreshOperations(signal);
+  workerFreshness.markCurrent();
+}, (error) => workerFreshness.markStale("Cannot read the workers, usage or settings.", error.message));
+
+/** The fragment that admits the operator to the open channel, if that is signed. */
+let playbackFragment = "";
+
 const detailPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   const name = readFragment().get("channel") ?? "";
-  const [channel, history, recordings] = await Promise.all([fetchChannel(name, signal), fetchChannelHistory(name, signal), loadRecordingTables(name, signal)]);
+  const [channel, history, recordings, health] = await Promise.all([
+    fetchChannel(name, signal), fetchChannelHistory(name, signal), loadRecordingTables(name, signal), fetchHealth(name, signal).catch(() => undefined),
+  ]);
+  const fragment = channel.playback_policy === "signed" ? playbackFragment || `#token=${(await createPlaybackToken(name, signal)).token}` : "";
   await refreshThumbnails([channel], signal);
   signal.throwIfAborted();
-  setContent("channel-detail", ...createChannelDetail(channel, history), ...recordings);
+  setContent("channel-detail", ...createChannelDetail(channel, history, health), ...recordings);
+  playbackFragment = fragment;
+  for (const link of dialog.querySelectorAll('a[href^="/watch/"]')) {
+    /** @type {HTMLAnchorElement} */ (link).href = link.getAttribute("href")?.replace(/(#.*)?$/, fragment) ?? "";
+  }
   detailFreshness.markCurrent();
 }, (error) => detailFreshness.markStale("Cannot read the channel.", error.message));
 
@@ -68,6 +85,7 @@ function showSelectedChannel() {
     dialog.close();
     return;
   }
+  playbackFragment = "";
   setContent("channel-name", name);
   setContent("channel-detail");
   detailFreshness.reset();
@@ -83,10 +101,11 @@ function applySession() {
   clearChannelDetails();
   clusterFreshness.reset();
   listFreshness.reset();
+  workerFreshness.reset();
   getElement("dashboard").hidden = true;
   getElement("sign-in").hidden = isSignedIn;
   getElement("sign-out").hidden = !isSignedIn;
-  for (const poller of [clusterPoller, listPoller]) {
+  for (const poller of [clusterPoller, listPoller, operationsPoller]) {
     if (isSignedIn) {
       poller.restart();
     } else {
@@ -135,5 +154,6 @@ dialog.addEventListener("close", () => {
 });
 addEventListener("hashchange", () => (takeFragmentToken() ? applySession() : showSelectedChannel()));
 connectChannelControls(() => listPoller.restart());
+getElement("worker-search").addEventListener("input", () => operationsPoller.restart());
 takeFragmentToken();
 applySession();
