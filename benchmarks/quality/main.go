@@ -35,15 +35,17 @@ var (
 	repeatCount     = flag.Int("repeats", 3, "timed runs")
 	isCostOnly      = flag.Bool("cost-only", false, "do not compare pictures")
 	isUpscaled      = flag.Bool("upscale", false, "compare at the source's size, not at each rendition's")
-	hasSlowVariant  = flag.Bool("slow", false, "also measure the effort \"slow\"")
+	variantList     = flag.String("variants", "program,full,economy,slow", "comma-separated, of those and \"continuous\"; \"full\" is required")
 	childVariant    = flag.String("child", "", "internal: encode CLIP into DIRECTORY as this variant")
 )
 
 // variantNames starts with the reference. "continuous" is a long-running FFmpeg with the settings of "full",
 // and "program" is "full" without the resident encoder.
-var variantNames = []string{"reference", "continuous", "program", "full", "economy"}
+var variantNames = []string{"reference"}
 
-var variantEfforts = map[string]media.Effort{"economy": media.EffortEconomy, "slow": media.EffortSlow}
+var variantEfforts = map[string]media.Effort{
+	"continuous": media.EffortFull, "program": media.EffortFull, "full": media.EffortFull, "economy": media.EffortEconomy, "slow": media.EffortSlow,
+}
 
 func main() {
 	flag.Parse()
@@ -57,8 +59,11 @@ func main() {
 		}
 		return
 	}
-	if *hasSlowVariant {
-		variantNames = append(variantNames, "slow")
+	for name := range strings.SplitSeq(*variantList, ",") {
+		if _, found := variantEfforts[name]; !found || !strings.Contains(*variantList, "full") {
+			log.Fatalf("-variants is %q, expected full and any of continuous, program, economy and slow", *variantList)
+		}
+		variantNames = append(variantNames, name)
 	}
 	for _, path := range flag.Args() {
 		if err := compareVariants(path); err != nil {
@@ -95,7 +100,7 @@ func compareVariants(path string) error {
 	if *isCostOnly {
 		return nil
 	}
-	checkSeconds, err := measureCheck(c, filepath.Join(directory, "economy"))
+	checkSeconds, err := measureCheck(c, filepath.Join(directory, variantNames[len(variantNames)-1]))
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 const timeSlice = 200 * time.Millisecond
 
 // variantSliceCounts make the dearer variants end at about the same time as the others, which have 2.
-var variantSliceCounts = map[string]int{"reference": 3, "slow": 9}
+var variantSliceCounts = map[string]int{"reference": 4, "slow": 4}
 
 // rotation lets one process tree run at a time.
 type rotation struct {

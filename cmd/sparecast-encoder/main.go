@@ -23,10 +23,28 @@ import (
 // version is set by the linker.
 var version = "development"
 
+// bufferSize is that of a pipe.
+const bufferSize = 64 << 10
+
+// flushingReader flushes output before each read, which may block. So a stream's frames leave at once, and those
+// of a slice do not wake the worker one by one.
+type flushingReader struct {
+	input  io.Reader
+	output *bufio.Writer
+}
+
+func (r flushingReader) Read(buffer []byte) (int, error) {
+	if err := r.output.Flush(); err != nil {
+		return 0, err
+	}
+	return r.input.Read(buffer)
+}
+
 func main() {
 	switch {
 	case C.is_job_process != 0:
-		if err := runJob(bufio.NewReaderSize(os.Stdin, 64<<10), os.Stdout); err != nil {
+		output := bufio.NewWriterSize(os.Stdout, bufferSize)
+		if err := errors.Join(runJob(bufio.NewReaderSize(flushingReader{os.Stdin, output}, bufferSize), output), output.Flush()); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}

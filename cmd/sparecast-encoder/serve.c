@@ -13,9 +13,9 @@
 #include <unistd.h>
 
 // As resident.ServeArgument.
-#define SERVE_ARGUMENT "serve-1"
+#define SERVE_ARGUMENT "serve-2"
 
-enum { control_descriptor = STDIN_FILENO, pipe_count = 3 };
+enum { control_descriptor = STDIN_FILENO, pipe_count = 3, timer_slack_nanoseconds = 10000000 };
 
 int is_job_process;
 
@@ -56,6 +56,8 @@ static void enter_job(const int pipes[pipe_count], pid_t resident_id) {
 		if (dup2(pipes[index], index) < 0) exit_with_error("dup2");
 		close(pipes[index]);
 	}
+	// Go's monitor thread wakes every 20 us after each long call into C. Nothing in a job needs a precise timer.
+	if (prctl(PR_SET_TIMERSLACK, timer_slack_nanoseconds) < 0) exit_with_error("prctl");
 	is_job_process = 1;
 }
 

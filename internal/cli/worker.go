@@ -98,6 +98,7 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 		return err
 	}
 	budget := host.PlanBudget(machine.GetCores(), machine.ReadMemoryLimit(), settings.slots)
+	settings.ffmpeg.SpareMemory = budget.ComputeSpareMemory(machine.ReadMemoryLimit())
 	options.Slots, options.Logger = budget.Slots, logger.With("worker", options.Name)
 	options.NewEncoder = func(cluster encoder.Settings) (encoder.Encoder, error) {
 		return settings.newEncoder(ctx, cluster, options.Logger)

@@ -1,4 +1,4 @@
-# A 4K source exceeds a slot's memory (open with many references)
+# A 4K source exceeds a slot's memory
 
 - **Found by** an independent test of clocks and environments, by a model. Release 0.3.0 has it too.
 - **Symptom.** On workers with one slot and 320 MiB, FFmpeg was killed for lack of memory, and 4 of 13 segments of a 3840x2160 source had gaps. Other channels had none. With more memory it peaked at 340 MiB.
@@ -16,5 +16,6 @@
 
   The test still failed with the third change, which would also lower the quality of 4K channels on every worker. The decoder's own data segment is 257 MiB, above the test's limit, so no setting of the encoder can pass.
 - **Rejected.** To avoid small workers, servers would have to know each worker's memory, which is a change of the workers' protocol. A larger allowance would take slots from every worker, also without such sources.
-- **Partly fixed.** The lookahead now [takes what the decoder leaves](../encoder-effort.md#memory), so 4K with 3 references needs 201 MiB. Twelve exceed every level below 6, and still do not fit.
-- **Test.** `TestLookaheadLeavesMemoryToTheDecoder`, and the expected failure `TestLargeSourceFitsTheMemoryOfOneSlot`. That compares the results with those without a limit: under `ulimit`, the FFmpeg program skips the frames that it cannot allocate.
+- **Fix.** The lookahead now [takes what the decoder leaves](../encoder-effort.md#memory), so 4K with 3 references needs 201 MiB. Twelve exceed every level below 6, and cannot fit.
+  Such a source now takes its excess from the memory that a worker's slots leave, and waits for it. A worker that has too little reports an input error at once, so servers try others, and ask the one that encoded the channel's latest segment before they give up. That needs no change of the protocol. A pool without any spare memory still has gaps on that channel, with reason `input` and a log line that names the cause, but no process is killed.
+- **Test.** `TestLookaheadLeavesMemoryToTheDecoder`, and `TestLargeSourceRunsOnlyInSpareMemory`. That compares the results with those without a limit: under `ulimit`, the FFmpeg program skips the frames that it cannot allocate.

@@ -7,10 +7,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// journal/bundled-encoding.md and journal/encoder-effort.md have the measurements behind each value.
+// journal/bundled-encoding.md, journal/encoder-effort.md and journal/encoder-cycles.md have the measurements behind each value.
 const (
-	// tunedParameters turn the preset superfast into one with the picture of veryfast.
-	tunedParameters = "mbtree=1:weightp=0:weightb=0:deadzone-inter=14:deadzone-intra=14:deblock=-1,-1:dct-decimate=0"
+	// tunedParameters turn the preset superfast into one with the picture of veryfast. psy-rd applies only to media.EffortSlow.
+	tunedParameters = "mbtree=1:weightp=0:weightb=0:deadzone-inter=11:deadzone-intra=11:deblock=-1,-1:dct-decimate=0:psy-rd=0.4,0"
+	// stillParameters move bits from scrolling text to the keyframes, which stay on the screen.
+	stillParameters = "qcomp=0.3:deadzone-intra=6:ref=2"
 	// A wider search costs almost nothing in a small picture, and gains least in a large one.
 	smallOutputPixels, largeOutputPixels = 320 * 180, 960 * 540
 )
@@ -26,18 +28,20 @@ type analysis struct {
 func selectAnalysis(plan outputPlan) analysis {
 	kind, pixelCount, isEconomy := plan.classify(), plan.Width*plan.Height, plan.Effort == media.EffortEconomy
 	isSmall, isLarge := pixelCount <= smallOutputPixels, pixelCount >= largeOutputPixels
-	a := analysis{bFrameCount: 1, subpixelLevel: 3, bFrameSubpixelLevel: 1, search: "hex", partitions: "i8x8,i4x4"}
+	a := analysis{bFrameCount: 1, subpixelLevel: 2, bFrameSubpixelLevel: 1, search: "dia", partitions: "i8x8,i4x4"}
 	switch {
+	case plan.Effort == media.EffortSlow:
+		a.subpixelLevel, a.bFrameSubpixelLevel, a.search, a.partitions = 7, 7, "hex", "p8x8,i8x8,i4x4"
 	case isSmall && isEconomy:
-		a.subpixelLevel, a.bFrameSubpixelLevel, a.partitions = 2, 2, "i8x8"
+		a.bFrameSubpixelLevel, a.search, a.partitions = 2, "hex", "i8x8"
 	case isSmall:
-		a.bFrameCount, a.bFrameSubpixelLevel, a.partitions = 2, 3, "p8x8,i8x8,i4x4"
+		a = analysis{bFrameCount: 2, subpixelLevel: 3, bFrameSubpixelLevel: 3, search: "hex", partitions: "p8x8,i8x8,i4x4"}
 	case isEconomy:
-		a = analysis{subpixelLevel: 1, bFrameSubpixelLevel: 1, search: "dia", partitions: "i8x8"}
+		a.bFrameCount, a.subpixelLevel, a.partitions = 0, 1, "i8x8"
+	case mayLoseFlashes(plan):
+		a.subpixelLevel, a.search = 3, "hex"
 	case kind == contentStill:
 		a.subpixelLevel = 1
-	case kind == contentDetail:
-		a.subpixelLevel = 4
 	case isLarge:
 		a.partitions = "i8x8"
 	}
@@ -54,11 +58,14 @@ func selectAnalysis(plan outputPlan) analysis {
 // chooses the B-frames, and otherwise they have a fixed pattern.
 func buildTunedParameters(plan outputPlan, placesBFrames bool) string {
 	a, direct := selectAnalysis(plan), "temporal"
-	if plan.classify() == contentDetail { // Noise spoils the motion vectors from which temporal prediction starts.
+	if plan.classify() != contentMotion { // Noise and text spoil the motion vectors from which temporal prediction starts.
 		direct = "spatial"
 	}
 	parameters := fmt.Sprintf("%s:rc-lookahead=%d:direct=%s:me=%s:subme=%d:partitions=%s:bframes=%d",
 		tunedParameters, selectLookahead(plan), direct, a.search, a.subpixelLevel, a.partitions, a.bFrameCount)
+	if plan.classify() == contentStill {
+		parameters += ":" + stillParameters
+	}
 	if placesBFrames {
 		return parameters + ":b-adapt=1"
 	}

@@ -1,5 +1,5 @@
 // Package ffmpeg encodes renditions with FFmpeg's codecs and filters, in a confined process of the resident
-// encoder or of the FFmpeg program. Both run the same pipeline, and give the same bytes.
+// encoder or of the FFmpeg program. Both run the same pipeline, and give the same bytes with the same scaler.
 //
 // FFmpeg only turns pictures into pictures. It receives the video track on a regular timeline of
 // this package's own, and its frames are put back into the source segment's timestamps, captions,
@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 
@@ -44,10 +46,13 @@ const (
 type Encoder struct {
 	options Options
 	scaler  string
-	pass    pass
+	// keepsFilterScaler makes the resident encoder use scaler too, in place of package scale.
+	keepsFilterScaler bool
+	pass              pass
 	// resident is nil if the FFmpeg program runs the pipelines.
 	resident       *residentRunner
 	fallbackReason error
+	spareMemory    *semaphore.Weighted // Of Options.SpareMemory.
 	// showsAllFrames makes the decoder return the pictures that it does not count as recovered.
 	showsAllFrames bool
 	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
@@ -64,6 +69,7 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte
 
 // attributeFailure adds encoder.ErrInput to the error of an encode if the source is at fault.
 func (e *Encoder) attributeFailure(ctx context.Context, err error) error {
+	e.recordOutcome(ctx, err)
 	if errors.Is(err, resident.ErrUnavailable) && ctx.Err() == nil {
 		e.suspendResident(ctx, err)
 	}
@@ -88,6 +94,11 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
+	releaseMemory, err := e.reserveMemory(ctx, source.stream.Video[0])
+	if err != nil {
+		return nil, err
+	}
+	defer releaseMemory()
 	frames := request.Info.FindFrames(request.Slice)
 	videos, err := e.encodeVideos(ctx, request, source, frames)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(h264.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
@@ -152,7 +163,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	writers = line.addThumbnail(writers, request.WriteThumbnail)
 	input := newProgressReader(line, transcoder.formatInput(line.input), request.ReportProgress)
 	lastCollector.reportProgress = input.recordOutput
-	_, err := e.runWithTimeout(ctx, transcoder, e.buildPipeline(line, plans, request.Threads), input, writers)
+	_, err := e.runWithTimeout(ctx, transcoder, e.buildPipeline(transcoder, line, plans, request.Threads), input, writers)
 	if err != nil {
 		return nil, err
 	}

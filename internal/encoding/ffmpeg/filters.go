@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
+	"github.com/pocket-arena/sparecast/internal/encoding/scale"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -37,52 +39,89 @@ func (t *timeline) buildSelectionFilters() string {
 	return fmt.Sprintf("%s,tpad=stop=%[2]d:stop_mode=clone,trim=end_frame=%[2]d", filters, t.frames.Count())
 }
 
-// filterNode is a stream of pictures in the graph.
-type filterNode struct {
-	width int
+// pictureNode is a stream of pictures: the source's, or an output's.
+type pictureNode struct {
+	size        scale.Size
+	outputIndex int
 	// The node has every step-th picture of the segment, from firstIndex. With a field-rate output in
-	// the graph, a picture is a field.
+	// the tree, a picture is a field.
 	step, firstIndex int
-	filters          string
-	consumers        []string // Labels.
+	children         []*pictureNode
 }
 
-// buildGraph returns the filters that make each output, labelled [output0] and so on, from frames
-// whose first has index firstFrame in its segment. Each output is scaled from the smallest larger one
-// that has its frames, which costs a fraction of scaling the source.
-func (e *Encoder) buildGraph(inputFilters string, source media.Format, outputs []media.Output, firstFrame int) string {
-	picturesPerFrame := 1
-	if slices.ContainsFunc(outputs, func(output media.Output) bool { return output.IsFieldRate }) {
-		picturesPerFrame = 2
-	}
-	if source.Interlaced {
-		inputFilters += fmt.Sprintf(",yadif=mode=%d", picturesPerFrame-1)
-	}
-	root := &filterNode{width: source.Width, step: 1, firstIndex: firstFrame * picturesPerFrame, filters: "[0:v:0]" + inputFilters + "," + buildColorFilters(source)}
-	nodes, scaler := []*filterNode{root}, e.scaler
-	if source.Width%2 != 0 || source.Height%2 != 0 {
-		scaler = standardScaler // zscale refuses an odd size in 4:2:0.
-	}
-	var chains []string
+// planReductions returns how outputs are made from frames whose first has index firstFrame in its segment. Each output is
+// scaled from the smallest larger one that has its frames, which costs a fraction of scaling the source.
+func planReductions(source media.Format, outputs []media.Output, firstFrame int) []resident.Reduction {
+	picturesPerFrame := countPicturesPerFrame(outputs)
+	root := &pictureNode{size: scale.Size{Width: source.Width, Height: source.Height}, step: 1, firstIndex: firstFrame * picturesPerFrame}
+	nodes := []*pictureNode{root}
 	for index, output := range slices.Backward(outputs) {
-		node, parent := &filterNode{width: output.Width, step: output.FrameDivisor * picturesPerFrame}, root
+		node, parent := &pictureNode{size: scale.Size{Width: output.Width, Height: output.Height}, outputIndex: index, step: output.FrameDivisor * picturesPerFrame}, root
 		if output.IsFieldRate {
 			node.step = 1
 		}
 		for _, candidate := range nodes {
-			if node.step%candidate.step == 0 && float64(candidate.width) >= minCascadeRatio*float64(node.width) {
+			if node.step%candidate.step == 0 && float64(candidate.size.Width) >= minCascadeRatio*float64(output.Width) {
 				parent = candidate
 			}
 		}
 		node.firstIndex = (root.firstIndex + node.step - 1) / node.step * node.step
-		inputLabel, scaledLabel := fmt.Sprintf("[input%d]", index), fmt.Sprintf("[scaled%d]", index)
-		node.filters = fmt.Sprintf("%strim=start_frame=%d,framestep=%d,"+scaler,
-			inputLabel, (node.firstIndex-parent.firstIndex)/parent.step, node.step/parent.step, output.Width, output.Height)
-		parent.consumers, node.consumers, nodes = append(parent.consumers, inputLabel), []string{scaledLabel}, append(nodes, node)
-		chains = append(chains, fmt.Sprintf("%s%s[output%d]", scaledLabel, strings.TrimSuffix("format=yuv420p,"+e.options.Filter, ","), index))
+		parent.children, nodes = append(parent.children, node), append(nodes, node)
 	}
-	for _, node := range nodes {
-		chains = append(chains, fmt.Sprintf("%s,split=%d%s", node.filters, len(node.consumers), strings.Join(node.consumers, "")))
+	return root.listReductions()
+}
+
+func (n *pictureNode) listReductions() (reductions []resident.Reduction) {
+	for _, child := range n.children {
+		reductions = append(reductions, resident.Reduction{
+			OutputIndex: child.outputIndex, FirstIndex: (child.firstIndex - n.firstIndex) / n.step, Step: child.step / n.step,
+			Width: child.size.Width, Height: child.size.Height, Reductions: child.listReductions(),
+		})
 	}
+	return reductions
+}
+
+func countPicturesPerFrame(outputs []media.Output) int {
+	if slices.ContainsFunc(outputs, func(output media.Output) bool { return output.IsFieldRate }) {
+		return 2
+	}
+	return 1
+}
+
+// buildSourceFilters returns the start of a graph, which yields progressive pictures in yuv420p.
+func buildSourceFilters(inputFilters string, source media.Format, outputs []media.Output) string {
+	if source.Interlaced {
+		inputFilters += fmt.Sprintf(",yadif=mode=%d", countPicturesPerFrame(outputs)-1)
+	}
+	return "[0:v:0]" + inputFilters + "," + buildColorFilters(source)
+}
+
+// canReduce reports whether package scale can make reductions from pictures of the given size.
+func canReduce(source scale.Size, reductions []resident.Reduction) bool {
+	return source.Width%2 == 0 && source.Height%2 == 0 && !slices.ContainsFunc(reductions, func(r resident.Reduction) bool {
+		target := scale.Size{Width: r.Width, Height: r.Height}
+		return !scale.CanScale(source, target) || !canReduce(target, r.Reductions)
+	})
+}
+
+// buildGraph returns the filters that make each output, labelled [output0] and so on, as planReductions says.
+func (e *Encoder) buildGraph(inputFilters string, source media.Format, outputs []media.Output, firstFrame int) string {
+	scaler := e.scaler
+	if source.Width%2 != 0 || source.Height%2 != 0 {
+		scaler = standardScaler // zscale refuses an odd size in 4:2:0.
+	}
+	var chains []string
+	// addChains splits the pictures of filters among labels and reductions.
+	var addChains func(filters string, labels []string, reductions []resident.Reduction)
+	addChains = func(filters string, labels []string, reductions []resident.Reduction) {
+		for _, r := range reductions {
+			inputLabel, scaledLabel := fmt.Sprintf("[input%d]", r.OutputIndex), fmt.Sprintf("[scaled%d]", r.OutputIndex)
+			labels = append(labels, inputLabel)
+			addChains(fmt.Sprintf("%strim=start_frame=%d,framestep=%d,"+scaler, inputLabel, r.FirstIndex, r.Step, r.Width, r.Height), []string{scaledLabel}, r.Reductions)
+			chains = append(chains, fmt.Sprintf("%s%s[output%d]", scaledLabel, strings.TrimSuffix("format=yuv420p,"+e.options.Filter, ","), r.OutputIndex))
+		}
+		chains = append(chains, fmt.Sprintf("%s,split=%d%s", filters, len(labels), strings.Join(labels, "")))
+	}
+	addChains(buildSourceFilters(inputFilters, source, outputs), nil, planReductions(source, outputs, firstFrame))
 	return strings.Join(chains, ";")
 }

@@ -2,7 +2,9 @@ package ffmpeg
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +13,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // checkLimitedEncode compares the results with those without a limit, because FFmpeg skips a frame that it cannot allocate.
@@ -49,14 +50,32 @@ func TestLookaheadLeavesMemoryToTheDecoder(t *testing.T) {
 	}
 }
 
-func TestLargeSourceFitsTheMemoryOfOneSlot(t *testing.T) {
+func TestLargeSourceRunsOnlyInSpareMemory(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "3840x2160 needs more than 256 MiB", func(t *testing.T) {
-		e, _ := replaceProgram(t, Options{KeepsPriority: true}, `ulimit -d 262144; exec ffmpeg "$@"`)
-		for _, size := range []string{"1920x1080", "3840x2160"} {
-			stream := runFFmpeg(t, nil, "-f lavfi -i testsrc2=r=5:s="+size+" -frames:v 20 -c:v libx264 -preset ultrafast -refs 12 -pix_fmt yuv420p -f mpegts -")
-			request := buildRequest(t, [][]byte{stream}, 0, media.Output{Width: 1280, Height: 720, FrameDivisor: 1, Bitrate: 3_000_000})
-			require.NoError(t, checkLimitedEncode(t, e, request), "%s needs more than 256 MiB", size)
-		}
-	})
+	buildLargeRequest := func(size string) encoder.Request {
+		stream := runFFmpeg(t, nil, "-f lavfi -i testsrc2=r=5:s="+size+" -frames:v 20 -c:v libx264 -preset ultrafast -refs 12 -pix_fmt yuv420p -f mpegts -")
+		return buildRequest(t, [][]byte{stream}, 0, media.Output{Width: 1280, Height: 720, FrameDivisor: 1, Bitrate: 3_000_000})
+	}
+	newLimitedEncoder := func(spareMemory int64) *Encoder {
+		options := Options{KeepsPriority: true, SpareMemory: spareMemory, Timeout: 5 * time.Minute}
+		e, _ := replaceProgram(t, options, fmt.Sprintf(`ulimit -d %d; exec ffmpeg "$@"`, 256<<10+spareMemory>>10))
+		return assembleEncoder(e.options, e.scaler)
+	}
+	small, large, request := newLimitedEncoder(1), newLimitedEncoder(160<<20), buildLargeRequest("3840x2160")
+	require.NoError(t, checkLimitedEncode(t, small, buildLargeRequest("1920x1080")))
+	_, err := small.Encode(t.Context(), request)
+	require.ErrorIs(t, err, encoder.ErrInput)
+	require.ErrorContains(t, err, "MiB beyond a slot")
+	require.NoError(t, checkLimitedEncode(t, large, request))
+
+	// A second such job waits for the first.
+	source, err := openSource(request.Describe(0), nil, request.Source)
+	require.NoError(t, err)
+	release, err := large.reserveMemory(t.Context(), source.stream.Video[0])
+	require.NoError(t, err)
+	defer release()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err = large.Encode(ctx, request)
+	require.ErrorContains(t, err, "wait for memory")
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 )
 
@@ -63,7 +65,11 @@ func selectScaler(ctx context.Context, options Options) (_ *Encoder, err error) 
 	probeOptions.KeepsPriority = true // At idle priority the check would time out on a busy machine.
 	for _, scaler := range []string{zimgScaler, standardScaler} {
 		probe := assembleEncoder(probeOptions, scaler)
-		err = probe.checkInstallation(ctx)
+		probe.keepsFilterScaler = true
+		if err = probe.checkInstallation(ctx); err == nil && probe.resident != nil {
+			probe.keepsFilterScaler = false
+			err = probe.checkInstallation(ctx)
+		}
 		probe.StopIdleProcesses()
 		if err == nil {
 			return assembleEncoder(options, scaler), nil
@@ -75,7 +81,7 @@ func selectScaler(ctx context.Context, options Options) (_ *Encoder, err error) 
 }
 
 func assembleEncoder(options Options, scaler string) *Encoder {
-	e := &Encoder{options: options, scaler: scaler}
+	e := &Encoder{options: options, scaler: scaler, spareMemory: semaphore.NewWeighted(options.SpareMemory)}
 	if options.ResidentProgram != "" {
 		e.resident = newResidentRunner(options)
 	}
@@ -107,11 +113,15 @@ func (e *Encoder) suspendResident(ctx context.Context, failure error) bool {
 	if e.resident == nil || program.checkInstallation(ctx) != nil {
 		return false
 	}
+	e.replaceResident(failure)
+	return true
+}
+
+func (e *Encoder) replaceResident(failure error) {
 	if e.resident.failure.CompareAndSwap(nil, &failure) {
 		e.options.Logger.Warn("the resident encoder has failed; encoding with the FFmpeg program", "duration", residentRetryInterval, "error", failure)
 		time.AfterFunc(residentRetryInterval, func() { e.resident.failure.Store(nil) })
 	}
-	return true
 }
 
 // StopIdleProcesses ends the resident processes that have no job, which otherwise end after a timeout.

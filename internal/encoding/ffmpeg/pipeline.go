@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/resident"
+	"github.com/pocket-arena/sparecast/internal/encoding/scale"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -29,15 +30,18 @@ type outputPlan struct {
 }
 
 // buildPipeline returns the pipeline of a bundle. Only numbers are taken from a job.
-func (e *Encoder) buildPipeline(line *timeline, plans []outputPlan, threads int) resident.Pipeline {
+func (e *Encoder) buildPipeline(r runner, line *timeline, plans []outputPlan, threads int) resident.Pipeline {
 	outputs := make([]media.Output, len(plans))
 	for index, plan := range plans {
 		outputs[index] = plan.Output
 	}
 	threads = min(max(threads, 1), e.options.Threads)
-	pipeline := resident.Pipeline{
-		DecoderOptions: slices.Concat(exactDecoderOptions, buildDecoderOptions(outputs, threads)),
-		Graph:          e.buildGraph(line.buildSelectionFilters()+line.buildThumbnailFilters(len(plans)), line.format, outputs, line.frames.Start),
+	pipeline := resident.Pipeline{DecoderOptions: slices.Concat(exactDecoderOptions, buildDecoderOptions(outputs, threads))}
+	inputFilters, reductions := line.buildSelectionFilters()+line.buildThumbnailFilters(len(plans)), planReductions(line.format, outputs, line.frames.Start)
+	if _, isResident := r.(*residentRunner); isResident && !e.keepsFilterScaler && e.options.Filter == "" && canReduce(scale.Size{Width: line.format.Width, Height: line.format.Height}, reductions) {
+		pipeline.Graph, pipeline.Reductions = buildSourceFilters(inputFilters, line.format, outputs)+"["+resident.ReductionLabel+"]", reductions
+	} else {
+		pipeline.Graph = e.buildGraph(inputFilters, line.format, outputs, line.frames.Start)
 	}
 	if line.showsAllFrames || e.showsAllFrames {
 		pipeline.DecoderOptions = append(pipeline.DecoderOptions, "-flags2", "+showall")
@@ -72,10 +76,10 @@ func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format,
 }
 
 func buildDecoderOptions(outputs []media.Output, threads int) []string {
-	// Scaling hides most of the blocking of B-frames. It costs 1% of the bitrate, which is worth 4% of the CPU time.
+	// Scaling hides most of the blocking of B-frames. It costs 0.1% of the bitrate in those that are no reference, and 0.7% in all.
 	unfilteredFrames := "bidir"
 	if slices.ContainsFunc(outputs, func(output media.Output) bool { return output.Effort != media.EffortEconomy }) {
-		unfilteredFrames = "default"
+		unfilteredFrames = "noref"
 	}
 	return []string{"-skip_loop_filter", unfilteredFrames, "-threads", strconv.Itoa(threads)}
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/resident"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -22,10 +23,13 @@ type residentRunner struct {
 	pool *resident.Pool
 	// failure is set while the FFmpeg program replaces a resident encoder that has stopped working.
 	failure atomic.Pointer[error]
+	// cancelledCount is the number of jobs that were cancelled since one ended by itself.
+	cancelledCount   atomic.Int64
+	hangCheckLimiter *rate.Limiter
 }
 
 func newResidentRunner(options Options) *residentRunner {
-	return &residentRunner{pool: resident.NewPool(options.ResidentProgram, options.startProcess)}
+	return &residentRunner{pool: resident.NewPool(options.ResidentProgram, options.startProcess), hangCheckLimiter: rate.NewLimiter(rate.Every(hangCheckInterval), 1)}
 }
 
 func (*residentRunner) formatInput(frames []media.Sample) []byte {

@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -16,10 +17,10 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/resident"
+	"github.com/pocket-arena/sparecast/internal/encoding/scale"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -94,6 +95,7 @@ func (j *runningJob) finish() error {
 func TestBothProgramsEncodeTheSameBytes(t *testing.T) {
 	t.Parallel()
 	e := newResidentEncoder(t, Options{KeepsPriority: true})
+	e.keepsFilterScaler = true
 	program := *e
 	program.resident = nil
 	source := runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=640x360:r=60 -f lavfi -i sine -c:a aac -t 1 -c:v libx264 -preset veryfast -f mpegts -")
@@ -205,18 +207,67 @@ func TestFFmpegReplacesAResidentEncoderThatStopsWorking(t *testing.T) {
 // A server cancels each job long before the encoder's own timeout.
 func TestFFmpegReplacesAResidentEncoderThatAlwaysHangs(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the hanging program still encodes", func(t *testing.T) {
-		e := newResidentEncoder(t, Options{KeepsPriority: true})
-		request := buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
-		require.NoError(t, os.Remove(e.options.ResidentProgram))
-		require.NoError(t, os.WriteFile(e.options.ResidentProgram, []byte("#!/bin/sh\nexec sleep 1000\n"), 0o700))
-		for range 10 {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			_, _ = e.Encode(ctx, request) // Only the program that remains matters.
-			cancel()
+	e := newResidentEncoder(t, Options{KeepsPriority: true})
+	request := buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
+	require.NoError(t, os.Remove(e.options.ResidentProgram))
+	require.NoError(t, writeProgram(e.options.ResidentProgram, "#!/bin/sh\nexec sleep 1000\n"))
+	for range maxCancelledCount {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		_, err := e.Encode(ctx, request)
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	testenv.WaitUntil(t, 5*time.Minute, "the FFmpeg program encodes", func() bool { return e.GetProgram() == DefaultProgram })
+	require.ErrorIs(t, e.GetFallbackReason(), encoder.ErrTimeout)
+	_, err := e.Encode(t.Context(), request)
+	require.NoError(t, err)
+}
+
+// writeProgram keeps other tests from forking meanwhile, whose children would hold the file open for writing.
+func writeProgram(path, text string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return os.WriteFile(path, []byte(text), 0o700)
+}
+
+func TestOwnScalerMatchesTheFilter(t *testing.T) {
+	t.Parallel()
+	e := newResidentEncoder(t, Options{KeepsPriority: true})
+	if !scale.CanScale(scale.Size{Width: 2, Height: 2}, scale.Size{Width: 1, Height: 1}) || e.scaler != zimgScaler {
+		t.Skip("the CPU lacks AVX-512, or the libraries lack zscale")
+	}
+	stream := runFFmpeg(t, nil, "-f lavfi -i mandelbrot=s=640x360:r=60 -frames:v 16 -c:v libx264 -pix_fmt yuv420p -f mpegts -")
+	outputs := []media.Output{{Width: 142, Height: 80, FrameDivisor: 4}, {Width: 284, Height: 160, FrameDivisor: 2}, {Width: 426, Height: 240, FrameDivisor: 1}}
+	source, err := openSource(new(buildRequest(t, [][]byte{stream}, 0, outputs...)).Describe(0), nil, stream)
+	require.NoError(t, err)
+	line := source.newTimeline(media.FrameRange{Start: 3, End: 16}, outputs)
+	scalePictures := func(keepsFilterScaler bool) [][]byte {
+		pictures, plans, writers := make([][]byte, len(outputs)), []outputPlan{}, []frameWriter{}
+		for index, output := range outputs {
+			plans, writers = append(plans, outputPlan{Output: output, source: line.format}), append(writers, func(frame media.Sample) error {
+				pictures[index] = append(pictures[index], frame.Data...)
+				return nil
+			})
 		}
-		require.Equal(t, DefaultProgram, e.GetProgram(), "the hanging program still encodes")
-	})
+		e.keepsFilterScaler = keepsFilterScaler
+		pipeline := e.buildPipeline(e.resident, line, plans, 1)
+		require.Equal(t, keepsFilterScaler, pipeline.Reductions == nil)
+		pipeline.Outputs = slices.Repeat([]resident.Output{{Codec: rawCodec}}, len(outputs))
+		_, err := e.runWithTimeout(t.Context(), e.resident, pipeline, bytes.NewReader(e.resident.formatInput(line.input)), writers)
+		require.NoError(t, err)
+		return pictures
+	}
+	expected, actual := scalePictures(true), scalePictures(false)
+	for index, output := range outputs {
+		require.Len(t, actual[index], output.SelectFrames(line.frames).Count()*output.Width*output.Height*3/2)
+		var squareSum, sum float64
+		for offset, value := range actual[index] {
+			difference := float64(value) - float64(expected[index][offset])
+			squareSum, sum = squareSum+difference*difference, sum+difference
+		}
+		require.Less(t, squareSum/float64(len(actual[index])), 0.5, "output %d", index)
+		require.InDelta(t, 0, sum/float64(len(actual[index])), 0.1, "output %d", index)
+	}
 }
 
 func TestFFmpegReplacesAnUnusableResidentEncoder(t *testing.T) {

@@ -47,6 +47,11 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 	if err := s.openSource(first); err != nil {
 		return fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
+	releaseMemory, err := e.reserveMemory(ctx, first)
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
 
 	line := &timeline{
 		format: s.source.format, frames: media.FrameRange{Start: request.StartIndex, End: openEnd},
@@ -65,7 +70,7 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 		plans, writers = append(plans, plan), append(writers, func(frame media.Sample) error { return s.writeOutput(index, frame) })
 	}
 	writers = line.addThumbnail(writers, request.WriteThumbnail)
-	_, err = e.runWithTimeout(ctx, s.runner, e.buildPipeline(line, plans, request.Threads), s, writers)
+	_, err = e.runWithTimeout(ctx, s.runner, e.buildPipeline(s.runner, line, plans, request.Threads), s, writers)
 	return s.checkEnd(err)
 }
 

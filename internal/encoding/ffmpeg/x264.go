@@ -18,7 +18,8 @@ const (
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	// A still picture has most of its bitrate to spare, and viewers have time to read its text.
 	constantRateFactor, stillRateFactor = 23, 16
-	minBufferSeconds                    = 0.6
+	// x264 gives one frame only a part of the buffer, so that holds bufferCreditRatio times the keyframe's credit.
+	minBufferSeconds, maxBufferSeconds, bufferCreditRatio = 0.6, 2.5, 6
 	// A keyframe gets the credit that it needs beyond refillSeconds, which x264 lends it from the next
 	// frames anyway. All are seconds of the bitrate.
 	refillSeconds, minCreditSeconds, maxCreditSeconds = 0.08, 0.03, 1
@@ -52,7 +53,7 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	if needsQuantizerLimit(plan) {
 		creditSeconds += versionSEIBits / float64(plan.Bitrate)
 	}
-	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
+	bufferSeconds := min(max(minBufferSeconds, bufferCreditRatio*creditSeconds), maxBufferSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
 	isReference := pass == passReference
 	switch {
@@ -64,8 +65,6 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer+1)
 	}
 	switch {
-	case plan.Effort == media.EffortSlow:
-		preset, parameters = "slow", parameters+fmt.Sprint(":rc-lookahead=", selectLookahead(plan))+limitReordering(plan)
 	case preset == DefaultPreset || (plan.Effort == media.EffortEconomy && preset != presets[0]):
 		preset, parameters = "superfast", parameters+":"+buildTunedParameters(plan, !isReference && needsAdaptiveBFrames(plan))
 		if !isReference && mayLoseFlashes(plan) {

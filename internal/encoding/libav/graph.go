@@ -9,10 +9,7 @@ package libav
 */
 import "C"
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 type pictureFormat struct{ width, height, pixelFormat C.int }
 
@@ -25,13 +22,19 @@ type graph struct {
 	filters  *C.AVFilterGraph
 	source   *C.AVFilterContext
 	format   pictureFormat
-	outputs  []*output
+	sinks    []sink
 	filtered *C.AVFrame
 }
 
-// newGraph returns a graph for pictures of the same format as firstPicture, and sets each output's sink.
-func newGraph(text string, firstPicture *C.AVFrame, outputs []*output) (_ *graph, err error) {
-	g := &graph{filters: C.avfilter_graph_alloc(), format: getPictureFormat(firstPicture), outputs: outputs, filtered: C.av_frame_alloc()}
+// sink is the end of one of a graph's outputs.
+type sink struct {
+	filter  *C.AVFilterContext
+	writers []pictureWriter
+}
+
+// newGraph returns a graph for pictures of the same format as firstPicture. writersByLabel consume its outputs.
+func newGraph(text string, firstPicture *C.AVFrame, writersByLabel map[string][]pictureWriter) (_ *graph, err error) {
+	g := &graph{filters: C.avfilter_graph_alloc(), format: getPictureFormat(firstPicture), filtered: C.av_frame_alloc()}
 	g.filters.nb_threads = 1
 	var input, outputPads *C.AVFilterInOut
 	if err := checkStatus("parse the filters", C.avfilter_graph_parse2(g.filters, C.CString(text), &input, &outputPads)); err != nil {
@@ -49,12 +52,9 @@ func newGraph(text string, firstPicture *C.AVFrame, outputs []*output) (_ *graph
 		return nil, err
 	}
 	for pad := outputPads; pad != nil; pad = pad.next {
-		if err := g.connectOutput(pad); err != nil {
+		if err := g.connectOutput(pad, writersByLabel); err != nil {
 			return nil, err
 		}
-	}
-	if index := slices.IndexFunc(outputs, func(o *output) bool { return o.sink == nil }); index >= 0 {
-		return nil, fmt.Errorf("graph %q lacks [output%d]", text, index)
 	}
 	return g, checkStatus("configure the filters", C.avfilter_graph_config(g.filters, nil))
 }
@@ -64,18 +64,17 @@ func (g *graph) addFilter(name, arguments string) (filter *C.AVFilterContext, er
 	return filter, checkStatus("create filter "+name, status)
 }
 
-func (g *graph) connectOutput(pad *C.AVFilterInOut) error {
-	var index int
+func (g *graph) connectOutput(pad *C.AVFilterInOut, writersByLabel map[string][]pictureWriter) error {
 	label := C.GoString(pad.name)
-	if _, err := fmt.Sscanf(label, "output%d", &index); err != nil || index < 0 || index >= len(g.outputs) {
-		return fmt.Errorf("graph has the output [%s], expected [output0] to [output%d]", label, len(g.outputs)-1)
+	if len(writersByLabel[label]) == 0 {
+		return fmt.Errorf("graph has the output [%s], for which the pipeline has no encoder", label)
 	}
-	sink, err := g.addFilter("buffersink", "")
+	filter, err := g.addFilter("buffersink", "")
 	if err != nil {
 		return err
 	}
-	g.outputs[index].sink = sink
-	return checkStatus("link "+label, C.avfilter_link(pad.filter_ctx, C.uint(pad.pad_idx), sink, 0))
+	g.sinks = append(g.sinks, sink{filter: filter, writers: writersByLabel[label]})
+	return checkStatus("link "+label, C.avfilter_link(pad.filter_ctx, C.uint(pad.pad_idx), filter, 0))
 }
 
 // writePicture takes over the reference of picture.
@@ -97,8 +96,8 @@ func (g *graph) runFilters(inputStatus C.int) error {
 		if status < 0 && !isDrained(status) {
 			return checkStatus("filter", status)
 		}
-		for _, output := range g.outputs {
-			if err := g.drainSink(output); err != nil {
+		for _, s := range g.sinks {
+			if err := g.drainSink(s); err != nil {
 				return err
 			}
 		}
@@ -109,14 +108,14 @@ func (g *graph) runFilters(inputStatus C.int) error {
 	}
 }
 
-func (g *graph) drainSink(output *output) error {
+func (g *graph) drainSink(s sink) error {
 	for {
-		if status := C.av_buffersink_get_frame_flags(output.sink, g.filtered, C.AV_BUFFERSINK_FLAG_NO_REQUEST); isDrained(status) {
+		if status := C.av_buffersink_get_frame_flags(s.filter, g.filtered, C.AV_BUFFERSINK_FLAG_NO_REQUEST); isDrained(status) {
 			return nil
 		} else if status < 0 {
 			return checkStatus("filter", status)
 		}
-		err := output.writePicture(g.filtered)
+		err := writeToAll(s.writers, g.filtered, timing{frameRate: C.av_buffersink_get_frame_rate(s.filter), timeBase: C.av_buffersink_get_time_base(s.filter)})
 		if C.av_frame_unref(g.filtered); err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ package libav
 /*
 #include <libavcodec/avcodec.h>
 #include <libavcodec/bsf.h>
-#include <libavfilter/buffersink.h>
 */
 import "C"
 
@@ -23,7 +22,6 @@ type output struct {
 	settings        resident.Output
 	writeFrame      func(media.Sample) error
 	packet          *C.AVPacket
-	sink            *C.AVFilterContext
 	encoder         *C.AVCodecContext // Nil before the first picture.
 	bitstreamFilter *C.AVBSFContext
 }
@@ -32,7 +30,7 @@ func newOutput(settings resident.Output, writeFrame func(media.Sample) error) *o
 	return &output{settings: settings, writeFrame: writeFrame, packet: C.av_packet_alloc()}
 }
 
-func (o *output) openEncoder(picture *C.AVFrame) error {
+func (o *output) openEncoder(picture *C.AVFrame, frameRate C.AVRational) error {
 	codec := C.avcodec_find_encoder_by_name(C.CString(o.settings.Codec))
 	if codec == nil {
 		return fmt.Errorf("libavcodec has no encoder %q", o.settings.Codec)
@@ -41,8 +39,7 @@ func (o *output) openEncoder(picture *C.AVFrame) error {
 	encoder.width, encoder.height, encoder.pix_fmt = picture.width, picture.height, int32(picture.format)
 	encoder.sample_aspect_ratio, encoder.chroma_sample_location = picture.sample_aspect_ratio, picture.chroma_location
 	encoder.color_range, encoder.color_primaries, encoder.color_trc, encoder.colorspace = picture.color_range, picture.color_primaries, picture.color_trc, picture.colorspace
-	encoder.framerate = C.av_buffersink_get_frame_rate(o.sink)
-	encoder.time_base = C.av_inv_q(encoder.framerate)
+	encoder.framerate, encoder.time_base = frameRate, C.av_inv_q(frameRate)
 	o.encoder = encoder
 	err := applyOptions("open "+o.settings.Codec, o.settings.Options, func(options **C.AVDictionary) C.int { return C.avcodec_open2(encoder, codec, options) })
 	if err != nil {
@@ -61,15 +58,15 @@ func (o *output) openEncoder(picture *C.AVFrame) error {
 	return checkStatus(operation, C.av_bsf_init(filter))
 }
 
-func (o *output) writePicture(picture *C.AVFrame) error {
+func (o *output) writePicture(picture *C.AVFrame, pictures timing) error {
 	if o.encoder == nil {
-		if err := o.openEncoder(picture); err != nil {
+		if err := o.openEncoder(picture, pictures.frameRate); err != nil {
 			return err
 		}
 	}
 	// The source's picture type would force the encoder's.
 	picture.pict_type = C.AV_PICTURE_TYPE_NONE
-	picture.pts = C.av_rescale_q(picture.pts, C.av_buffersink_get_time_base(o.sink), o.encoder.time_base)
+	picture.pts = C.av_rescale_q(picture.pts, pictures.timeBase, o.encoder.time_base)
 	return o.encodePicture(picture)
 }
 

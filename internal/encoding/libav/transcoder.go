@@ -26,7 +26,9 @@ type Transcoder struct {
 	picture   *C.AVFrame
 	graph     *graph // Nil before the first picture, whose format it needs.
 	outputs   []*output
-	endPTS    int64 // Above the PTS of every frame so far, also of one without a picture.
+	// writersByLabel consume the outputs of the graph.
+	writersByLabel map[string][]pictureWriter
+	endPTS         int64 // Above the PTS of every frame so far, also of one without a picture.
 }
 
 // NewTranscoder opens the decoder. The libraries log errors to standard error.
@@ -40,6 +42,14 @@ func NewTranscoder(pipeline resident.Pipeline, writeFrame FrameWriter) (*Transco
 	t := &Transcoder{graphText: pipeline.Graph, decoder: C.avcodec_alloc_context3(codec), packet: C.av_packet_alloc(), picture: C.av_frame_alloc()}
 	for index, settings := range pipeline.Outputs {
 		t.outputs = append(t.outputs, newOutput(settings, func(frame media.Sample) error { return writeFrame(index, frame) }))
+	}
+	reductionWriters, err := newReductionWriters(pipeline.Reductions, t.outputs)
+	if err != nil {
+		return nil, err
+	}
+	t.writersByLabel = map[string][]pictureWriter{resident.ReductionLabel: reductionWriters}
+	for index, output := range t.outputs {
+		t.writersByLabel[fmt.Sprint("output", index)] = []pictureWriter{output.writePicture}
 	}
 	t.decoder.pkt_timebase = tickTimeBase
 	return t, applyOptions("open the decoder", pipeline.DecoderOptions, func(options **C.AVDictionary) C.int {
@@ -114,7 +124,7 @@ func logDecoderError(status C.int) error {
 func (t *Transcoder) filterPicture() (err error) {
 	t.picture.pts = t.picture.best_effort_timestamp
 	if t.graph == nil {
-		if t.graph, err = newGraph(t.graphText, t.picture, t.outputs); err != nil {
+		if t.graph, err = newGraph(t.graphText, t.picture, t.writersByLabel); err != nil {
 			return err
 		}
 	}

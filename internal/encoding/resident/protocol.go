@@ -20,7 +20,7 @@ import (
 const ProgramName = "sparecast-encoder"
 
 // ServeArgument starts a resident process. It names the version of this protocol, and is repeated in the program's serve.c.
-const ServeArgument = "serve-1"
+const ServeArgument = "serve-2"
 
 // Pipeline is a decoder, a filter graph and encoders. Options are pairs of a name and a value, as on FFmpeg's command line.
 type Pipeline struct {
@@ -28,6 +28,19 @@ type Pipeline struct {
 	// Graph reads frames with timestamps in ticks from its only input, and has the outputs [output0], [output1] and so on.
 	Graph   string
 	Outputs []Output
+	// Reductions replace some of those outputs, and read the graph's output ReductionLabel. The FFmpeg program cannot run them.
+	Reductions []Reduction
+}
+
+// ReductionLabel names an output of a graph, in yuv420p.
+const ReductionLabel = "unscaled"
+
+// Reduction takes every Step-th picture from FirstIndex on, and scales it with package scale for an output and further reductions.
+type Reduction struct {
+	OutputIndex      int
+	FirstIndex, Step int
+	Width, Height    int
+	Reductions       []Reduction
 }
 
 // Output is the encoder behind one output of a graph.
