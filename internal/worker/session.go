@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -20,17 +21,21 @@ const (
 	replyRequestTicks = 2
 	// silenceLimitTicks is the silence at which the server is abandoned: 1 s after the first request.
 	silenceLimitTicks = replyRequestTicks + 4
+	// Those limits are lower for streamingMemory after a stream's part, because the next server needs workers within a part's deadline.
+	streamingRequestTicks, streamingLimitTicks = 1, 4
+	streamingMemory                            = media.TargetDuration
 )
 
 var errServerSilent = errors.New("server is silent")
 
 // session is one control stream.
 type session struct {
-	worker      *Worker
-	stream      *workerproto.Stream
-	route       *route
-	silentTicks atomic.Int32 // Since the last message from the server.
-	needsReply  atomic.Bool  // Set until the next heartbeat.
+	worker         *Worker
+	stream         *workerproto.Stream
+	route          *route
+	silentTicks    atomic.Int32 // Since the last message from the server.
+	needsReply     atomic.Bool  // Set until the next heartbeat.
+	streamingUntil atomic.Int64 // A monotonic time.
 	// partStreams belongs to the goroutine that receives.
 	partStreams map[job.StreamID]*partStream
 }
@@ -77,6 +82,7 @@ func (s *session) receiveUpdates(ctx, sessionCtx context.Context) error {
 		}
 		s.silentTicks.Store(0)
 		if update.Stream.ID != 0 {
+			s.streamingUntil.Store(int64(monotonic.Now() + streamingMemory))
 			if err := s.applyStreamInput(sessionCtx, &update.Stream); err != nil {
 				return err
 			}
@@ -112,7 +118,11 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 		if status := describeEncoder(s.worker.encoder); status != reported { // The encoder is replaced only between sessions.
 			heartbeat.Encoder, reported = status, status
 		}
-		heartbeat.RequestsReply = s.needsReply.Swap(false) || s.silentTicks.Load() >= replyRequestTicks
+		requestTicks, limitTicks := int32(replyRequestTicks), int32(silenceLimitTicks)
+		if monotonic.Now() < time.Duration(s.streamingUntil.Load()) {
+			requestTicks, limitTicks = streamingRequestTicks, streamingLimitTicks
+		}
+		heartbeat.RequestsReply = s.needsReply.Swap(false) || s.silentTicks.Load() >= requestTicks
 		if s.stream.Send(&heartbeat) != nil {
 			return
 		}
@@ -124,7 +134,7 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 			return
 		case <-s.worker.heartbeatDue:
 		case <-ticker.C:
-			if s.silentTicks.Add(1) >= silenceLimitTicks {
+			if s.silentTicks.Add(1) >= limitTicks {
 				s.route.abandon(errServerSilent)
 				return
 			}

@@ -16,7 +16,7 @@ import (
 )
 
 // partWriteTimeout ends a session whose server has stopped reading. Its heartbeats, which would detect that, wait behind the part.
-const partWriteTimeout = silenceLimitTicks * workerproto.HeartbeatInterval
+const partWriteTimeout = streamingLimitTicks * workerproto.HeartbeatInterval
 
 // PartUpload records one rendition of one part that the worker has sent. A server does not acknowledge it.
 type PartUpload struct {

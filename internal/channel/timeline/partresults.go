@@ -135,12 +135,12 @@ func (r *renditionParts) findResult(rendition int) (decision partDecision, isFou
 }
 
 // decideNextPart returns nil while a rendition's result can still come. Also in a gap, a new attempt may bring it.
-func (v *variantParts) decideNextPart(source *sourceRecord, isOverdue func(grace time.Duration) bool) []partDecision {
+func (v *variantParts) decideNextPart(source *sourceRecord, isOverdue func(rendition int) bool) []partDecision {
 	index, decisions := v.getCount(), make([]partDecision, len(v.renditions))
 	hasResult := make([]bool, len(v.renditions))
 	for rendition := range source.selectedCount {
 		decisions[rendition], hasResult[rendition] = v.renditions[rendition].findResult(rendition)
-		if !hasResult[rendition] && (!isOverdue(0) || rendition == 0 && !isOverdue(job.LowestPartGrace)) {
+		if !hasResult[rendition] && !isOverdue(rendition) {
 			return nil
 		}
 	}
@@ -204,8 +204,12 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 	}
 	draft := *source.variants
 	for index := draft.getCount(); index < len(source.Parts); index++ {
-		decisions := draft.decideNextPart(source, func(grace time.Duration) bool {
-			return c.hasReached(c.getPartDeadline(source, sequence, index)+grace, now)
+		decisions := draft.decideNextPart(source, func(rendition int) bool {
+			deadline := c.getPartDeadline(source, sequence, index)
+			if rendition == 0 && !c.isLowestInGap(sequence, &draft) {
+				deadline += job.LowestPartGrace
+			}
+			return c.hasReached(deadline, now)
 		})
 		if decisions == nil {
 			return records
@@ -224,6 +228,17 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 		}
 	}
 	return records
+}
+
+// isLowestInGap reports whether the lowest rendition has missed the last maxGracePartCount parts, up to those of the
+// segment at sequence. It probably has no worker then, and further waiting would only keep the viewers' buffers low.
+func (c *Channel) isLowestInGap(sequence int64, v *variantParts) bool {
+	const maxGracePartCount = 3
+	suppliers := v.renditions[0].suppliers
+	if previous := c.findSourceRecord(sequence - 1); len(suppliers) < maxGracePartCount && previous != nil && previous.variants != nil {
+		suppliers = slices.Concat(previous.variants.renditions[0].suppliers, suppliers)
+	}
+	return len(suppliers) >= maxGracePartCount && !slices.Contains(suppliers[len(suppliers)-maxGracePartCount:], 0)
 }
 
 // summarize returns the entry of a complete rendition. It is a gap if any part is one.

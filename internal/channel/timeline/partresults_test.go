@@ -171,6 +171,12 @@ func TestLowestRenditionAndALateSourceExtendAPartsDeadline(t *testing.T) {
 	o.requireVariantsAt(PartPosition{Sequence: 1})
 	o.advance(commitInterval)
 	o.requireVariantsAt(PartPosition{Sequence: 1, Index: 1})
+
+	o.save(o.newPartSource("a", 1, 8), 1)
+	o.advance(2 * media.TargetDuration)
+	o.save(o.newPartSource("a", 2, 2), 1)
+	o.advance(job.PartResultTimeout)
+	o.requireVariantsAt(PartPosition{Sequence: 2, Index: 1}) // A lasting gap gets no further time.
 }
 
 func TestInvalidPartResultsAreRefused(t *testing.T) {

@@ -16,6 +16,9 @@ type StreamRequest struct {
 	Threads       int            // As in Request.
 	// IsLowDelay limits the lookahead to 4 frames and runs of B-frames to 1.
 	IsLowDelay bool
+	// FollowsKeyframes gives the outputs an IDR picture at each of the source's. Without it, low delay has one a second. After a
+	// switch, Chromium plays the old variant only up to its next keyframe, and freezes until the new one's.
+	FollowsKeyframes bool
 
 	// Frames that are presented before StartPTS are only decoded. The first other frame has index StartIndex in its
 	// segment, in presentation order. Each output has the frames that media.Output.SelectFrames gives it from there on,

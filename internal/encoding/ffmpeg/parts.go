@@ -18,6 +18,9 @@ import (
 // The result of a part is MPEG-TS with only video: as many frames, in decode order, as the output has in the source's
 // part, and the parameter sets before the first. It is empty if that number is 0. muxPart adds all else.
 
+// minKeyframeSeconds is the shortest first GOP of a source whose keyframes the outputs follow.
+const minKeyframeSeconds = 0.9
+
 // EncodeParts implements encoder.PartEncoder.
 func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) error {
 	c := &partCutter{request: &request, outputs: make([]cutOutput, len(request.Outputs))}
@@ -46,7 +49,8 @@ func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) 
 	group.Go(func() error {
 		return e.EncodeStream(ctx, encoder.StreamRequest{
 			Format: request.Info.Format, SourceBitrate: estimateVideoBitrate(&request.Info), Outputs: request.Outputs, Threads: request.Threads, IsLowDelay: true,
-			StartPTS: c.startPTS, StartIndex: c.startIndex, Frames: frames, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
+			FollowsKeyframes: request.Info.Keyframes[0] == 0 || float64(request.Info.Keyframes[0]) >= minKeyframeSeconds*request.Info.FrameRate,
+			StartPTS:         c.startPTS, StartIndex: c.startIndex, Frames: frames, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
 		})
 	})
 	if err := group.Wait(); err != nil {

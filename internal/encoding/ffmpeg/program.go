@@ -53,6 +53,9 @@ func (r programRunner) buildOutputArguments(index int, output resident.Output) [
 	if output.BitstreamFilter != "" {
 		arguments = append(arguments, "-bsf:v", output.BitstreamFilter)
 	}
+	if output.FirstPTS != 0 { // This misses a keyframe that a lower frame rate drops.
+		arguments = append(arguments, "-force_key_frames", "source")
+	}
 	if output.Codec == rawCodec { // OutputArguments are for the renditions' codec.
 		return append(arguments, output.Options...)
 	}

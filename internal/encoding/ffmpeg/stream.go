@@ -70,7 +70,15 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 		plans, writers = append(plans, plan), append(writers, func(frame media.Sample) error { return s.writeOutput(index, frame) })
 	}
 	writers = line.addThumbnail(writers, request.WriteThumbnail)
-	_, err = e.runWithTimeout(ctx, s.runner, e.buildPipeline(s.runner, line, plans, request.Threads), s, writers)
+	pipeline := e.buildPipeline(s.runner, line, plans, request.Threads)
+	for index, output := range request.Outputs {
+		if request.FollowsKeyframes {
+			pipeline.Outputs[index].FirstPTS = line.startTicks + int64(findSourceFrames(s.selectRankedFrames(output), output).Start-request.StartIndex)*line.stepTicks
+		} else if request.IsLowDelay {
+			pipeline.Outputs[index].Options = append(pipeline.Outputs[index].Options, "-g", fmt.Sprintf("%.0f", math.Ceil(output.GetFrameRate(line.format.FrameRate))))
+		}
+	}
+	_, err = e.runWithTimeout(ctx, s.runner, pipeline, s, writers)
 	return s.checkEnd(err)
 }
 

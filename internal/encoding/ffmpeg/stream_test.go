@@ -37,7 +37,7 @@ func newTestStream(t *testing.T, sourceArguments string) *testStream {
 	s.info, err = mpegts.Probe(s.segment)
 	require.NoError(t, err)
 	s.video, s.request = source.Video, encoder.StreamRequest{
-		Format: s.info.Format, IsLowDelay: true, Frames: s.frames,
+		Format: s.info.Format, IsLowDelay: true, FollowsKeyframes: true, Frames: s.frames,
 		Outputs: []media.Output{{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 300_000}, {Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 300_000}},
 		WriteFrame: func(outputIndex int, frame media.Sample) error {
 			s.outputs[outputIndex] = append(s.outputs[outputIndex], frame)
@@ -76,7 +76,7 @@ func TestStreamStartsWithAKeyframeAtAnyFrame(t *testing.T) {
 						expectedNumbers = append(expectedNumbers, sourceIndex%25)
 						require.Equal(t, presented[(frames.Start+rank)*output.FrameDivisor].PTS, video[index].PTS)
 						require.Equal(t, s.video[sourceIndex].DTS, video[index].DTS)
-						require.Equal(t, index == 0, video[index].IsKeyframe)
+						require.Equal(t, index == 0 || sourceIndex == 60, video[index].IsKeyframe)
 					}
 					require.Equal(t, expectedNumbers, decodeFrameNumbers(t, programRunner{}.formatInput(video)))
 				}

@@ -17,6 +17,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
+// maxTickError is the drift, over a segment, between a frame rate and its step in whole ticks.
+const maxTickError = 300
+
 // output is an encoder and its bitstream filter.
 type output struct {
 	settings        resident.Output
@@ -24,6 +27,9 @@ type output struct {
 	packet          *C.AVPacket
 	encoder         *C.AVCodecContext // Nil before the first picture.
 	bitstreamFilter *C.AVBSFContext
+	firstTicks      int64 // Of the first picture.
+	// keyframeOffsets are the ticks from the first picture to each IDR picture that is due.
+	keyframeOffsets []int64
 }
 
 func newOutput(settings resident.Output, writeFrame func(media.Sample) error) *output {
@@ -59,13 +65,18 @@ func (o *output) openEncoder(picture *C.AVFrame, frameRate C.AVRational) error {
 }
 
 func (o *output) writePicture(picture *C.AVFrame, pictures timing) error {
+	ticks := int64(C.av_rescale_q(picture.pts, pictures.timeBase, tickTimeBase))
 	if o.encoder == nil {
 		if err := o.openEncoder(picture, pictures.frameRate); err != nil {
 			return err
 		}
+		o.firstTicks = ticks
 	}
 	// The source's picture type would force the encoder's.
 	picture.pict_type = C.AV_PICTURE_TYPE_NONE
+	for ; len(o.keyframeOffsets) > 0 && o.keyframeOffsets[0] <= ticks-o.firstTicks+maxTickError; o.keyframeOffsets = o.keyframeOffsets[1:] {
+		picture.pict_type = C.AV_PICTURE_TYPE_I
+	}
 	picture.pts = C.av_rescale_q(picture.pts, pictures.timeBase, o.encoder.time_base)
 	return o.encodePicture(picture)
 }

@@ -69,6 +69,11 @@ func (t *Transcoder) WriteFrame(frame media.Sample) error {
 	copy(unsafe.Slice((*byte)(t.packet.data), len(frame.Data)), frame.Data)
 	t.packet.pts, t.packet.dts = C.int64_t(frame.PTS), C.int64_t(frame.DTS)
 	t.endPTS = max(t.endPTS, frame.PTS+1)
+	for _, output := range t.outputs {
+		if first := output.settings.FirstPTS; frame.IsKeyframe && first != 0 && frame.PTS > first {
+			output.keyframeOffsets = append(output.keyframeOffsets, frame.PTS-first)
+		}
+	}
 	return t.decodePacket(t.packet)
 }
 

@@ -48,6 +48,9 @@ type Output struct {
 	Codec           string
 	Options         []string
 	BitstreamFilter string // May be empty.
+	// FirstPTS, unless it is 0, is that of the input frame which becomes the output's first. The output then has an IDR
+	// picture at each later keyframe of the input, or at its next frame.
+	FirstPTS int64 `json:",omitempty"`
 }
 
 // recordHeader precedes the bytes of a frame, or of a Pipeline in JSON.

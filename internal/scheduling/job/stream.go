@@ -16,8 +16,8 @@ const (
 	// MaxSourceStall is how much later than its deadline a part may be decided, because the next one is late.
 	MaxSourceStall = 2500 * time.Millisecond
 	// LowestPartGrace is the further time for the lowest rendition, whose fallback stalls the viewers with slow links.
-	// It covers the loss of the server that has the workers.
-	LowestPartGrace = time.Second
+	// With the commit, it must stay within the buffer that timeline.PartHoldBack gives players.
+	LowestPartGrace = 700 * time.Millisecond
 )
 
 // StreamID names a Stream among those of one scheduler. It is never 0 and never reused.

@@ -109,16 +109,19 @@ func (p *Part) deleteChannels(ctx context.Context) error {
 	})
 }
 
-// markOwnedChannels tells the report which channels are about to lose their owner.
+// markOwnedChannels tells the report which channels are about to lose their owner. A low-latency channel also depends on
+// the server that has the workers for its owner: those rejoin later than a part's deadline allows.
 func (p *Part) markOwnedChannels(serverURL string) error {
 	return p.callAdmin(func(client *admin.Client) error {
 		status, err := client.GetStatus(p.ctx)
 		if err != nil {
 			return fmt.Errorf("find the shards of %s: %w", serverURL, err)
 		}
+		hasWorkers := slices.ContainsFunc(status.Servers, func(server admin.ServerStatus) bool { return server.URL == serverURL && server.WorkerCount > 0 })
 		for _, server := range status.Servers {
 			for _, c := range p.channels {
-				if (serverURL == "" || server.URL == serverURL) && slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)) {
+				losesWorkers := c.planned.HasLowLatency && hasWorkers && server.WorkerCount == 0
+				if (serverURL == "" || server.URL == serverURL || losesWorkers) && slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)) {
 					p.accumulator.AddOwnerFailure(c.name, p.clock.Now())
 				}
 			}
