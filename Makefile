@@ -134,7 +134,7 @@ bench-edge: build
 # Needs 32 idle cores. With CLIP=FILE.ts (1080p60) it needs FFmpeg, and searches for the channel count; see docs/capacity.md.
 CLIP_FLAGS = -clip $(CLIP) -efforts full,default
 WORKERS_FLAGS ?= -host-cpus 8-15 -host-cpus 16-23 -host-cpus 24-31 $(if $(CLIP),$(CLIP_FLAGS),-load 1.2)
-bench-workers: build
+bench-workers: build $(if $(HAS_LIBAV),build-encoder)
 	go build -o bin/workers ./benchmarks/workers
 	taskset -c 0-7 bin/workers $(WORKERS_FLAGS)
 

@@ -19,13 +19,16 @@ type trialResult struct {
 	// OnTimeShare is the lowest share of any rendition's entries that were published.
 	OnTimeShare float64
 	// EconomyShare is the mean share of the channels that had economy settings.
-	EconomyShare                           float64
-	Account                                account
-	SlotChangeCount                        int
-	CheckedResultCount, DecodedResultCount int
-	Report                                 *report.Report
-	Seconds                                []second
-	Pairs                                  []Pair
+	EconomyShare float64
+	// SlowShare is that for slow settings. The viewer shares weight the channels by their viewers.
+	SlowShare, EconomyViewerShare, SlowViewerShare float64
+	MaxEncoderMemory                               int64 // Of one process, in bytes.
+	Account                                        account
+	SlotChangeCount                                int
+	CheckedResultCount, DecodedResultCount         int
+	Report                                         *report.Report
+	Seconds                                        []second
+	Pairs                                          []Pair
 
 	resultError error
 }
@@ -36,7 +39,7 @@ type account struct {
 	Useful           float64 // What the standalone encoder needs for the published entries.
 	RepeatedDecoding float64
 	Discarded        float64 // Attempts without an accepted result.
-	EncoderOverhead  float64 // The encoders' remaining time: process starts, threads, cold caches.
+	EncoderOverhead  float64 // The encoders' remaining time: process starts, threads, cold caches, slow settings.
 	WorkerOverhead   float64 // The worker process: transfers and heartbeats.
 	Returned         float64 // Idle in a slot that the worker had returned to its host.
 	Reserve          float64 // Idle while the cut line withheld work.
@@ -71,8 +74,26 @@ func (r *trialResult) evaluate(b *benchmark, totals *report.Totals, verdict hist
 	for _, rendition := range r.Report.Renditions {
 		r.OnTimeShare = min(r.OnTimeShare, float64(rendition.Published)/float64(max(1, r.Report.SourceSegmentCount)))
 	}
+	r.addEffortShares(&b.options)
 	r.addHostTimes(b.hosts)
 	r.divideEncoderTime(b, ladderPixelRate)
+}
+
+// addEffortShares relies on the order of the efforts: slow settings start with the most watched channel, and economy with the least.
+func (r *trialResult) addEffortShares(o *options) {
+	seconds := r.Seconds[r.Report.MeasuredFromSecond:r.Report.MeasuredToSecond]
+	viewerSums := []float64{0} // Of the channels before each index.
+	for index := range r.ChannelCount {
+		viewerSums = append(viewerSums, viewerSums[index]+float64(o.countViewers(index)))
+	}
+	weight := 1 / float64(len(seconds))
+	for _, s := range seconds {
+		economyCount, slowCount := min(s.CutLine.EconomyChannelCount, r.ChannelCount), min(s.CutLine.SlowChannelCount, r.ChannelCount)
+		r.EconomyShare += weight * float64(economyCount) / float64(r.ChannelCount)
+		r.SlowShare += weight * float64(slowCount) / float64(r.ChannelCount)
+		r.EconomyViewerShare += weight * (1 - viewerSums[r.ChannelCount-economyCount]/viewerSums[r.ChannelCount])
+		r.SlowViewerShare += weight * viewerSums[slowCount] / viewerSums[r.ChannelCount]
+	}
 }
 
 // addHostTimes counts all of the encoders' time as overhead.
@@ -80,9 +101,9 @@ func (r *trialResult) addHostTimes(hosts hostSet) {
 	a, from, to := &r.Account, r.Report.MeasuredFromSecond, r.Report.MeasuredToSecond
 	for secondIndex := from; secondIndex < to; secondIndex++ {
 		s := &r.Seconds[secondIndex]
-		r.EconomyShare += float64(s.CutLine.EconomyChannelCount) / float64(r.ChannelCount*(to-from))
 		for index, sample := range s.Hosts {
 			weight, returned := 1/hosts[index].costs.Full, min(sample.Unused, max(0, sample.getAvailable()-sample.Offered))
+			r.MaxEncoderMemory = max(r.MaxEncoderMemory, sample.MaxEncoderMemory)
 			a.HostWork += weight * (sample.Total - sample.getAvailable())
 			a.EncoderOverhead += weight * sample.Encoder
 			a.WorkerOverhead += weight * sample.Worker
@@ -149,8 +170,8 @@ func (r *trialResult) print(w io.Writer) {
 		"returned slots %.1f, reserve %.1f, idle %.1f; the hosts' own work besides %.1f\n",
 		a.Useful*percent, a.RepeatedDecoding*percent, a.Discarded*percent, a.EncoderOverhead*percent, a.WorkerOverhead*percent,
 		a.Returned*percent, a.Reserve*percent, a.Idle*percent, a.HostWork*percent)
-	fmt.Fprintf(w, "  economy on %.0f%% of channels; %d slot changes; %d results parsed, %d decoded\n",
-		100*r.EconomyShare, r.SlotChangeCount, r.CheckedResultCount, r.DecodedResultCount)
+	fmt.Fprintf(w, "  economy on %.0f%% of channels with %.0f%% of viewers, slow on %.0f%% with %.0f%%; largest encoder %d MiB; %d slot changes; %d results parsed, %d decoded\n",
+		100*r.EconomyShare, 100*r.EconomyViewerShare, 100*r.SlowShare, 100*r.SlowViewerShare, r.MaxEncoderMemory>>20, r.SlotChangeCount, r.CheckedResultCount, r.DecodedResultCount)
 	if len(r.Pairs) > 1 {
 		printSlowdown(w, r.Pairs)
 	}

@@ -54,10 +54,11 @@ type WorkerStart struct {
 
 // Sample describes a host since its previous sample, in core-seconds.
 type Sample struct {
-	Total, Unused   float64
-	Worker, Encoder float64 // The worker process, and its children.
-	Offered         float64 // Total, less the slots that the worker has returned to its host.
-	Slots           float64
+	Total, Unused    float64
+	Worker, Encoder  float64 // The worker process, and its children.
+	Offered          float64 // Total, less the slots that the worker has returned to its host.
+	Slots            float64
+	MaxEncoderMemory int64 // The most anonymous memory of one of the worker's descendants, in bytes.
 	// The worker's own counters are cumulative. They are 0 for a release that has none.
 	AcceptedSeconds, DiscardedSeconds, DecodedFrames float64
 }
@@ -151,8 +152,19 @@ func (h *Host) TakeSample(_ Empty, sample *Sample) error {
 		Worker: (times.Own - h.previous.Own).Seconds(), Encoder: (times.Children - h.previous.Children).Seconds(),
 		AcceptedSeconds: h.logValues["accepted_core_seconds"], DiscardedSeconds: h.logValues["discarded_core_seconds"], DecodedFrames: h.logValues["decoded_frames"],
 	}
-	h.previous = times
+	h.previous, sample.MaxEncoderMemory = times, h.findMaxEncoderMemory()
 	return h.worker.Process.Signal(syscall.SIGUSR1)
+}
+
+func (h *Host) findMaxEncoderMemory() (maxSize int64) {
+	for _, processID := range h.machine.ListDescendants(h.worker.Process.Pid) {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID)) // The process may have exited.
+		_, value, _ := strings.Cut(string(status), "RssAnon:")
+		var kibibytes int64
+		_, _ = fmt.Sscan(value, &kibibytes)
+		maxSize = max(maxSize, kibibytes<<10)
+	}
+	return maxSize
 }
 
 // Vanish suspends the worker, so that its connections stay open and silent.

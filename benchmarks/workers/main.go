@@ -33,7 +33,7 @@ type options struct {
 	remoteHostCount, basePort                    int
 	address                                      string
 	channelCount, runCount, segmentSize          int
-	load                                         float64
+	load, referenceLoad, coresPerChannel, zipf   float64
 	duration                                     time.Duration
 	events                                       []event
 	ownWork                                      OwnWork
@@ -69,7 +69,10 @@ func parseOptions() (o options) {
 	flag.IntVar(&o.basePort, "port", 9100, "port for the hosts; the servers use the next 40")
 	flag.IntVar(&o.channelCount, "channels", 0, "number of channels (default: search for the highest with 99% of each rendition on time)")
 	flag.Float64Var(&o.load, "load", 0, "sets -channels to this multiple of the capacity at full effort")
-	efforts := flag.String("efforts", "default", "comma-separated: default, or full to turn the economy settings off")
+	flag.Float64Var(&o.referenceLoad, "reference-load", 0, "sets -channels to at least this multiple of the reference's")
+	flag.Float64Var(&o.coresPerChannel, "cores-per-channel", 0, "sets -channels so that each has at most this many cores")
+	flag.Float64Var(&o.zipf, "zipf", 1.1, "exponent of the channels' viewer counts")
+	efforts := flag.String("efforts", "default", "comma-separated: default, or full to turn the economy and slow settings off")
 	flag.IntVar(&o.runCount, "runs", 1, "repetitions of each measurement")
 	flag.DurationVar(&o.duration, "duration", 88*time.Second, "length of a trial, of which the first 20 s and the last 8 s are not measured")
 	flag.Func("event", "`TIME:vanish|busy:SHARE`, such as 40s:vanish:0.16, with a share of the initial hosts; repeatable", func(text string) error {
@@ -150,8 +153,12 @@ func (b *benchmark) measure(ctx context.Context, effort string) error {
 	}
 	capacity := b.hosts.sumCapacity()
 	capacity.print(os.Stdout)
-	if channelCount := max(b.channelCount, int(math.Round(b.load*capacity.Full))); channelCount > 0 {
-		_, err := b.runCheckedTrial(ctx, effort, channelCount)
+	fixedCount := max(b.channelCount, int(math.Round(b.load*capacity.Full)), int(math.Ceil(b.referenceLoad*capacity.Reference)))
+	if b.coresPerChannel > 0 {
+		fixedCount = max(fixedCount, int(math.Ceil(capacity.Cores/b.coresPerChannel)))
+	}
+	if fixedCount > 0 {
+		_, err := b.runCheckedTrial(ctx, effort, fixedCount)
 		return err
 	}
 	limit := capacity.Full

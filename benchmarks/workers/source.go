@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -76,10 +77,14 @@ func (s *source) open(random *rand.Rand) (push.Source, error) {
 	return stream, err
 }
 
+func (o *options) countViewers(channelIndex int) int {
+	return int(100_000 / math.Pow(float64(channelIndex+1), o.zipf))
+}
+
 // runChannel publishes one channel in real time, and observes its playlists until ctx ends.
 func (t *trial) runChannel(ctx context.Context, index int, random *rand.Rand) error {
 	name := fmt.Sprintf("channel-%d", index)
-	created, err := t.cluster.admin.PutChannel(ctx, name, registry.ChannelUpdate{Viewers: new(100_000 / (index + 1))})
+	created, err := t.cluster.admin.PutChannel(ctx, name, registry.ChannelUpdate{Viewers: new(t.countViewers(index))})
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (b *benchmark) listSettings(effort string) (settings []string) {
 		settings = append(settings, fmt.Sprintf("encoder.synthetic.decode_cost=%v", cost))
 	}
 	if effort == "full" {
-		settings = append(settings, "encoder.economy=false")
+		settings = append(settings, "encoder.economy=false", "encoder.slow=false")
 	}
 	return append(settings, b.settings...)
 }

@@ -9,9 +9,9 @@ import (
 
 // journal/slow-effort.md has the measurements behind these values.
 const (
-	// Slow encodes fill the budget up to slowUtilization, and are reduced to that above maxSlowUtilization.
+	// Slow encodes get slowShare of the capacity that the demand leaves, and are reduced to that above maxSlowShare.
 	// The rest absorbs a loss of workers until they have ended.
-	slowUtilization, maxSlowUtilization = 0.8, 0.9
+	slowShare, maxSlowShare = 0.5, 0.8
 	// slowHold is how long capacity must have been idle before slow encodes get it, and the least time between two rises.
 	slowHold = 10 * media.TargetDuration
 	// minSlowViewers keeps the lenders' cores idle where the saved bytes are worth less than their power.
@@ -44,12 +44,12 @@ func (s *slowState) suspend(now time.Duration) { s.line, s.nextRiseAt = SlowLine
 
 // moveSlowLine takes the work per second that the cut line may admit.
 func (c *Controller) moveSlowLine(now time.Duration, total totals, budget float64) {
-	s, room := &c.slow, slowUtilization*budget-total.demand
+	s, room := &c.slow, slowShare*(budget-total.demand)
 	if s.rooms.addSample(now, room); s.nextRiseAt == 0 {
 		s.nextRiseAt = now + slowHold
 	}
 	switch {
-	case s.line.IsActive && total.demand+total.slowWork > maxSlowUtilization*budget:
+	case s.line.IsActive && total.slowWork > maxSlowShare*(budget-total.demand):
 		if line := c.collectDemand().findSlowLine(room); !line.IsActive || !line.includes(s.line.Rank) {
 			s.line, s.nextRiseAt = line, now+slowHold
 		}

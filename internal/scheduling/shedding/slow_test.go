@@ -33,10 +33,10 @@ func (c *testCluster) selectEffort(viewers int, isStreamed bool) media.Effort {
 
 func TestIdleCapacityGoesToTheMostWatchedChannels(t *testing.T) {
 	c := newSlowCluster(t)
-	// 80% of 1.5 leaves 0.2 of the demand, and a slow channel adds 1.2 times its own.
-	require.InDelta(t, 50, c.countSlowChannels(), 3)
+	// Half of the idle capacity is 0.25 of the demand, and a slow channel adds 1.2 times its own.
+	require.InDelta(t, 62, c.countSlowChannels(), 3)
 	require.Equal(t, media.EffortSlow, c.selectEffort(260, false))
-	require.Equal(t, media.EffortFull, c.selectEffort(240, false))
+	require.Equal(t, media.EffortFull, c.selectEffort(230, false))
 	require.Equal(t, media.EffortFull, c.selectEffort(270, true), "a streamed segment must keep up with real time")
 
 	c.setCapacity(10)
@@ -46,7 +46,7 @@ func TestIdleCapacityGoesToTheMostWatchedChannels(t *testing.T) {
 
 func TestSlowEffortGoesBeforeAnyStepOfTheLine(t *testing.T) {
 	c := newSlowCluster(t)
-	c.setCapacity(1.1)
+	c.setCapacity(1.005)
 	c.advance(time.Second)
 	require.Zero(t, c.countSlowChannels())
 	require.Zero(t, c.lineMoves)
