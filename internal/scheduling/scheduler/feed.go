@@ -31,11 +31,11 @@ type feed struct {
 	// overdueCount is the number of leading parts that no result can reach in time.
 	overdueCount int
 
-	fedAt, retryAt time.Duration
-	failedWorkers  []WorkerID
-	lostCount      int
-	hasInputError  bool
-	isQueued       bool
+	fedAt, pendingAt, retryAt time.Duration
+	failedWorkers             []WorkerID
+	lostCount                 int
+	hasInputError             bool
+	isQueued                  bool
 }
 
 // FeedSegment opens or updates the jobs of a segment with parts. It ignores a feed that is older than the previous one.
@@ -121,7 +121,7 @@ func (s *Scheduler) updateFeed(f *feed) {
 		}
 	}
 	if f.pending != 0 && !f.isQueued {
-		f.isQueued, s.feedQueue = true, append(s.feedQueue, f)
+		f.isQueued, f.pendingAt, s.feedQueue = true, s.now, append(s.feedQueue, f)
 	}
 }
 

@@ -23,6 +23,7 @@ type stream struct {
 	usage     usage // Of one second.
 	// steadyLoad is the slots that it takes in real time, and load its part of worker.streamLoad.
 	steadyLoad, load float64
+	partTime         time.Duration // As planned.
 	// isLate is set while its next part is within streamHedgeTime of its deadline.
 	isLate bool
 	// isSucceeded is set once the next segment has been matched, so that it needs no reservation.
@@ -39,7 +40,7 @@ func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
 	w := planned.worker
 	st := &stream{
 		Stream: planned.Stream, feed: f, worker: w, needed: planned.Renditions, nextIndex: planned.FirstIndex,
-		usage: f.measureUsage(planned.Renditions), steadyLoad: planned.load, startedAt: s.now, deliveredAt: s.now,
+		usage: f.measureUsage(planned.Renditions), steadyLoad: planned.load, partTime: planned.partTime, startedAt: s.now, deliveredAt: s.now,
 	}
 	st.ID, st.SegmentID = s.lastStreamID, f.SegmentID
 	s.counters.Assignments++
@@ -50,7 +51,7 @@ func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
 		s.counters.Retries++
 	}
 	for _, other := range w.streams {
-		if other.feed == f.previous { // The two take turns.
+		if s.isEnding(other, f) {
 			other.steadyLoad, other.load = 0, 0
 		}
 	}
@@ -180,7 +181,7 @@ func (s *Scheduler) shortenStream(st *stream, endIndex int) {
 // finishStream follows a stream's last part.
 func (s *Scheduler) finishStream(st *stream) {
 	s.recordStreamSuccess(st)
-	if st.needed = 0; st.EndIndex < len(st.feed.Parts) || !st.feed.IsComplete || st.isSucceeded {
+	if st.needed = 0; st.EndIndex < len(st.feed.Parts) || !st.feed.IsComplete || st.isSucceeded || st.steadyLoad >= float64(st.Threads) {
 		s.removeStream(st)
 	} else {
 		s.updateStreamLoad(st)

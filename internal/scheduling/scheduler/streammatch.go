@@ -17,14 +17,22 @@ const (
 	cutSeconds = 0.25
 	// slowdownCost is that of sharing a core with other work, which was sized without the stream.
 	slowdownCost = 0.1
+	// overloadCost is that of each slot which the worker's streams then lack.
+	overloadCost = 2
+	// speedCost is that of a worker of typical speed. It leaves the fast ones to the streams that no other keeps up with.
+	speedCost = 0.3
 	// idleStrandedShare is what a stranded rest of a core counts for while many slots are idle.
 	idleStrandedShare = 0.2
 	// streamWorkMargin covers the variation of a part's work.
 	streamWorkMargin = 1.1
-	// maxStreamTransferTime bounds the assumed time of a part's transfer. The learned ones are those of whole slices.
-	maxStreamTransferTime = 100 * time.Millisecond
+	// The learned transfer times are those of slices. What exceeds maxStreamTransferTime is taken for the bytes of partsPerSlice parts.
+	maxStreamTransferTime, partsPerSlice = 100 * time.Millisecond, 4
+	// maxStreamOverlap is how long a stream may run beside the one that continues it in the next segment.
+	maxStreamOverlap = 300 * time.Millisecond
 	// minPartWait is the time to its deadline below which a part without a worker is given up for the later ones.
 	minPartWait = job.PartResultTimeout / 2
+	// maxChoiceTime is how long parts wait for a worker that takes all of them. In a full pool, a fast one is free for one tick.
+	maxChoiceTime = 100 * time.Millisecond
 	// bestFitLoad is the load from which the slowest workers that can keep up with a source are searched.
 	bestFitLoad = 0.8
 	// maxExhaustiveCount is the size of a pool all of whose workers are sized for a stream.
@@ -36,6 +44,8 @@ type streamPlan struct {
 	job.Stream
 	worker     *worker // Nil if there is no plan.
 	load, cost float64
+	partTime   time.Duration
+	isCut      bool // It ends before the missing parts do.
 }
 
 // matchFeeds gives the missing parts to workers, the lowest renditions first. It precedes matchJobs, since a part has less time.
@@ -89,7 +99,9 @@ func (s *Scheduler) matchFeed(f *feed, b *budget) bool {
 		best = selectPlan(best, s.planStream(f, run, w))
 	}
 	b.spendSteps(sizingSteps * max(1, len(candidates)))
-	if best.worker != nil {
+	if best.worker != nil && best.isCut && lowest > 0 && len(s.workers) > maxExhaustiveCount && s.now-f.pendingAt < maxChoiceTime {
+		return false
+	} else if best.worker != nil {
 		s.startStream(f, &best)
 		return true
 	} else if run.FirstIndex == len(f.Parts) {
@@ -175,20 +187,33 @@ func (s *Scheduler) planStream(f *feed, run job.Stream, w *worker) (best streamP
 		best = selectPlan(best, planned)
 	}
 	if best.worker != nil {
-		slotCount, otherLoad := w.getUsableSlots(), w.streamLoad-w.sumLoads(f.previous)
+		slotCount, otherLoad := w.getUsableSlots(), s.sumOtherLoads(w, f)
 		stranded := countBlockedSlots(slotCount, otherLoad+best.load) - countBlockedSlots(slotCount, otherLoad) - best.load
 		if s.hasIdleSlots {
 			stranded *= idleStrandedShare
 		}
-		best.cost += max(0, stranded) / best.load
+		best.cost += max(0, stranded)/best.load + speedCost*s.getSpeed(w)/s.model.typicalSpeed
 	}
 	return best
 }
 
-// sumLoads returns the load of the worker's streams of f.
-func (w *worker) sumLoads(f *feed) (load float64) {
+// isEnding reports whether a stream of the segment before f has left its share to f's, or is about to.
+func (s *Scheduler) isEnding(st *stream, f *feed) bool {
+	return st.feed == f.previous && st.estimateEnd() <= s.now+maxStreamOverlap
+}
+
+// estimateEnd returns when the stream will have delivered its saved parts.
+func (st *stream) estimateEnd() time.Duration {
+	if st.needed == 0 {
+		return 0
+	}
+	return st.deliveredAt + st.partTime*time.Duration(min(st.EndIndex, len(st.feed.Parts))-st.nextIndex)
+}
+
+// sumOtherLoads returns the load with which a new stream of f would share the worker.
+func (s *Scheduler) sumOtherLoads(w *worker, f *feed) (load float64) {
 	for _, st := range w.streams {
-		if st.feed == f {
+		if !s.isEnding(st, f) {
 			load += st.load
 		}
 	}
@@ -206,34 +231,31 @@ func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance
 	}
 	work, speed := s.estimateStreamWork(f, run.Renditions), s.getSpeed(w)
 	timing := streamTiming{feed: f, tolerance: tolerance - s.tuning.DeadlineMargin, decodeShare: s.estimateStreamWork(f, 0) / work, hasSpareWorkers: s.available.workerCount > 1}
-	timing.transferTime = min(max(w.fetchTime, w.uploadTime), maxStreamTransferTime)
-	freeSlots, bundleThreads := float64(w.getUsableSlots())-w.streamLoad+w.sumLoads(f.previous), w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)
+	sliceTransferTime := max(w.fetchTime, w.uploadTime)
+	timing.transferTime, timing.startsAt = max(min(sliceTransferTime, maxStreamTransferTime), sliceTransferTime/partsPerSlice), s.now
+	for _, st := range w.streams {
+		if s.isEnding(st, f) {
+			timing.startsAt = max(timing.startsAt, st.estimateEnd())
+		}
+	}
+	freeSlots, bundleThreads := float64(w.getUsableSlots())-s.sumOtherLoads(w, f), w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)
 	for run.Threads = 1; run.Threads <= min(w.getUsableSlots(), s.tuning.MaxThreads); run.Threads++ {
 		threads := float64(run.Threads)
 		// Beside other streams that fill its slots, a stream still gets an equal share.
 		share := min(1, max(freeSlots, threads/(1+w.streamLoad)/2)/(threads+float64(bundleThreads)))
 		timing.partTime = toDuration(streamWorkMargin * work * f.getPartDuration().Seconds() / (speed * speedups[run.Threads] * share))
-		timing.startsAt = max(s.now, w.estimateStreamEnd(f.previous, timing.partTime))
-		planned := streamPlan{Stream: run, worker: w, load: min(threads, work/speed*threads/speedups[run.Threads])}
+		timing.partTime = max(timing.partTime, timing.transferTime)
+		planned := streamPlan{Stream: run, worker: w, partTime: timing.partTime, load: min(threads, work/speed*threads/speedups[run.Threads])}
 		if planned.EndIndex, planned.cost = timing.selectEnd(run); planned.EndIndex == run.FirstIndex {
 			continue
 		}
+		planned.isCut = planned.EndIndex < run.EndIndex
 		if planned.cost += threads/speedups[run.Threads] - 1; share < 1 {
-			planned.cost += slowdownCost
+			planned.cost += slowdownCost + overloadCost*max(0, planned.load-freeSlots)
 		}
 		best = selectPlan(best, planned)
 	}
 	return best
-}
-
-// estimateStreamEnd returns when the worker will have delivered the saved parts of f, or 0.
-func (w *worker) estimateStreamEnd(f *feed, partTime time.Duration) (end time.Duration) {
-	for _, st := range w.streams {
-		if st.feed == f && st.needed != 0 {
-			end = max(end, st.deliveredAt+partTime*time.Duration(min(st.EndIndex, len(f.Parts))-st.nextIndex))
-		}
-	}
-	return end
 }
 
 // streamTiming predicts when a stream delivers each part.
