@@ -45,7 +45,7 @@ linters:
           deny:
             - {pkg: github.com/pocket-arena/sparecast/internal/cli, desc: only cmd imports the commands}
         product:
-          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/tools/**", "!**/mpegtstest/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/tools/**", "!**/mpegtstest/**", "!**/s3test/**", "!$test"]
           deny:
             - {pkg: github.com/pocket-arena/sparecast/internal/tools, desc: the product does not import the tools}
             - {pkg: github.com/pocket-arena/sparecast/internal/server, desc: adapters do not import roles}

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 )
 
@@ -44,8 +45,7 @@ type Memory struct {
 	// IsRefusing makes every request fail, with a message that quotes the credentials.
 	IsRefusing atomic.Bool
 	// Latency delays each response, in nanoseconds.
-	Latency  atomic.Int64
-	PutCount atomic.Int64
+	Latency atomic.Int64
 
 	mutex sync.Mutex
 	files map[string][]byte
@@ -58,6 +58,8 @@ func (m *Memory) ListKeys(text string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.files)), func(key string) bool { return !strings.Contains(key, text) })
 }
 
+func formatChecksum(body []byte) string { return minio.ChecksumCRC32C.ChecksumBytes(body).Encoded() }
+
 func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	select {
@@ -69,8 +71,10 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err != nil || m.IsRefusing.Load():
 		w.WriteHeader(http.StatusForbidden)
 		fmt.Fprintf(w, "<Error><Code>AccessDenied</Code><Message>refused %s with %s</Message></Error>", AccessKey, SecretKey)
+	case r.Method == http.MethodPut && r.Header.Get("X-Amz-Checksum-Crc32c") != formatChecksum(body):
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(w, "<Error><Code>BadDigest</Code></Error>")
 	case r.Method == http.MethodPut:
-		m.PutCount.Add(1)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if m.files == nil {
