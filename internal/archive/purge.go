@@ -69,22 +69,17 @@ func (s *Service) runPurges(ctx context.Context) {
 	monotonic.Repeat(ctx, timing.Housekeeping, func() {
 		view, _ := s.options.Membership.GetView()
 		if controller, _ := view.FindController(); controller.ID == view.Self {
-			if err := s.purgeItems(ctx); err != nil && ctx.Err() == nil {
+			if err := s.purgeItems(ctx, s.readClock(ctx)); err != nil && ctx.Err() == nil {
 				s.options.Logger.Warn("purging the archive failed; retrying later", "error", err)
 			}
 		}
 	})
 }
 
-func (s *Service) purgeItems(ctx context.Context) error {
-	items := s.catalog.ListAll()
-	if len(items) == 0 {
-		return nil
-	}
-	now := s.readClock(ctx)
+func (s *Service) purgeItems(ctx context.Context, now clockReading) error {
 	isDeleted := map[channel.ID]bool{}
 	var orphans, due []recording.ID
-	for _, item := range items {
+	for _, item := range s.catalog.ListAll() {
 		if _, isChecked := isDeleted[item.Channel]; !isChecked {
 			// The mirror also lacks a channel that was created a moment ago.
 			if _, exists := s.options.Registry.GetChannel(item.Channel); !exists {

@@ -35,7 +35,10 @@ const privateContent = "private content"
 var (
 	privateRef     = object.Ref{Key: object.Key{Channel: 1, Nonce: 1}, Size: len(privateContent)}
 	privateSegment = "segments/" + string(privateRef.AppendToken(nil)) + ".ts"
-	privateFiles   = []string{"master.m3u8", "source/filled.m3u8", "source/filled.m3u8?_HLS_msn=1", "source/b1-1.0.ts", privateSegment}
+	privateFiles   = []string{
+		"master.m3u8", "source/filled.m3u8", "source/filled.m3u8?_HLS_msn=1", "source/b1-1.0.ts", privateSegment,
+		"rewind.m3u8", "r~1/source/filled.m3u8", "r~1/segments/0-source.ts", "r~1/clip.mp4",
+	}
 )
 
 // privateSite is nginx before the real origin, whose backend has the channels "finals" and the public "lobby".
@@ -63,6 +66,7 @@ func startPrivateSite(t *testing.T, sitePath string, policy channel.PlaybackPoli
 		Registry: s, Playlists: s, Objects: s, Pacer: admission.NewPacer(1), Membership: s,
 	})
 	require.NoError(t, err)
+	o.SetArchive(s)
 	mux := http.NewServeMux()
 	o.RegisterRoutes(mux)
 	s.address = startNginx(t, sitePath, s.directory, func(w http.ResponseWriter, r *http.Request) {
@@ -115,6 +119,16 @@ func (s *privateSite) FindPart(context.Context, shard.PartQuery) (timeline.Piece
 
 func (s *privateSite) Read(context.Context, object.Ref) (*buffer.Buffer, error) {
 	return buffer.Wrap([]byte(privateContent)), nil
+}
+
+func (s *privateSite) OpenFile(_ context.Context, _ channel.Channel, path string, _ bool) (origin.ArchivedFile, error) {
+	if strings.HasSuffix(path, ".m3u8") {
+		return origin.ArchivedFile{Playlist: []byte(privateContent)}, nil
+	}
+	return origin.ArchivedFile{Content: struct {
+		io.ReadSeeker
+		io.Closer
+	}{strings.NewReader(privateContent), http.NoBody}}, nil
 }
 
 // signDirectory returns the channel's directory under a new token.

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"encoding/pem"
 	"io"
 	"net"
 	"net/http/httptest"
@@ -63,10 +64,14 @@ func TestSharedDirectoryIsUnavailableUntilItIsMounted(t *testing.T) {
 	requireContract(t, b)
 }
 
-func TestMemoryServerAndRedaction(t *testing.T) {
+func TestTLSAndRedaction(t *testing.T) {
 	memory := new(s3test.Memory)
-	server := httptest.NewServer(memory)
+	server := httptest.NewTLSServer(memory)
 	defer server.Close()
+	require.ErrorContains(t, openURL(t, s3test.FormatURL(server.URL), s3test.WriteCredentials(t)).Check(t.Context(), "a/1/x"), "certificate")
+	authorityFile := filepath.Join(t.TempDir(), "ca.crt")
+	require.NoError(t, os.WriteFile(authorityFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	t.Setenv("SSL_CERT_FILE", authorityFile)
 	b := openURL(t, s3test.FormatURL(server.URL), s3test.WriteCredentials(t))
 	requireContract(t, b)
 	require.Equal(t, []string{"site/a.b/10/0-source.ts"}, memory.ListKeys(""))

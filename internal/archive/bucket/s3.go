@@ -48,7 +48,8 @@ func openS3(location Location, options Options) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext, transport.MaxIdleConnsPerHost = options.DialContext, transport.MaxIdleConns
+	transport.Proxy, transport.MaxIdleConnsPerHost = nil, transport.MaxIdleConns // A proxy for webhooks would not carry the video.
+	transport.DialContext = options.DialContext
 	client, err := minio.NewCore(location.Endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken), Secure: isSecure, Region: location.Region,
 		Transport: transport, MaxRetries: maxAttemptCount,

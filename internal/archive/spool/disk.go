@@ -32,8 +32,8 @@ const (
 )
 
 type fileState struct {
-	size     int64 // On the disk.
-	storedAt time.Time
+	size                 int64 // On the disk.
+	storedAt, verifiedAt time.Time
 	// These are results of describeServers: the one with which the file's writer chose its holders, and the one
 	// with which another copy was last found.
 	writerServers, verifiedServers string
@@ -137,6 +137,10 @@ func (d *disk) reserveSpace(size int64, isIndex bool) error {
 func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header putHeader) error {
 	contentSize, checksum := header.contentSize, header.checksum
 	size := computeFileSize(contentSize)
+	if _, exists := d.findFile(key); exists { // Any content that a key has had is valid.
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}
 	if err := d.reserveSpace(size, header.isIndex); err != nil {
 		return err
 	}
@@ -214,7 +218,7 @@ func (d *disk) markVerified(key, servers string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if state, exists := d.files[key]; exists {
-		state.verifiedServers = servers
+		state.verifiedServers, state.verifiedAt = servers, time.Now()
 		d.files[key] = state
 	}
 }

@@ -27,6 +27,8 @@ const (
 	minTransferRate = 8 << 20
 	// writeGrace is how long the writer of a file has to store its other copy.
 	writeGrace = timing.Failover
+	// verificationInterval is how often a file's other copy is looked for while no server fails. It may have been corrupt.
+	verificationInterval = 10 * timing.Housekeeping
 )
 
 func computeTimeout(size int) time.Duration {
@@ -163,17 +165,20 @@ func (s *Spool) Check(ctx context.Context, key string) error {
 
 // Open returns the bytes of a file from offset on, and their number.
 func (s *Spool) Open(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
-	holder, err := s.findHolder(ctx, key)
-	if err != nil {
-		return nil, 0, err
+	for isRetry := false; ; isRetry = true {
+		holder, err := s.findHolder(ctx, key)
+		if err != nil {
+			return nil, 0, err
+		}
+		response, err := s.sendRequest(ctx, holder, http.MethodGet, key, func(request *http.Request) {
+			request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+		})
+		if err == nil {
+			return response.Body, response.ContentLength, nil
+		} else if isRetry || !errors.Is(err, ErrNotFound) { // Otherwise the holder has dropped a corrupt copy.
+			return nil, 0, err
+		}
 	}
-	response, err := s.sendRequest(ctx, holder, http.MethodGet, key, func(request *http.Request) {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
-	})
-	if err != nil {
-		return nil, 0, err
-	}
-	return response.Body, response.ContentLength, nil
 }
 
 // describeServers returns a text that changes whenever a copy may have been lost.
@@ -204,7 +209,10 @@ func (s *Spool) RunRepair(ctx context.Context, isNeeded func(ctx context.Context
 	monotonic.Repeat(ctx, timing.Report, func() {
 		view, viewChanged := s.options.Membership.GetView()
 		servers := describeServers(view)
-		for _, key := range s.listUnverifiedKeys(servers) {
+		oldKeys := s.disk.listKeys(func(state fileState) bool {
+			return state.verifiedServers == servers && time.Since(state.verifiedAt) > verificationInterval
+		})
+		for _, key := range append(s.listUnverifiedKeys(servers), oldKeys...) {
 			select {
 			case <-viewChanged:
 				return

@@ -1,0 +1,200 @@
+package recording
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// owner commits as a shard does, for one channel without workers.
+type owner struct {
+	t          require.TestingT
+	settings   *timeline.Settings
+	timeline   *timeline.Channel
+	log        Log
+	now        time.Duration
+	revision   int64
+	broadcast  int
+	index      int64
+	isRecorded bool
+	// expected has, by sequence number, the segments that were saved while isRecorded was set.
+	expected map[int64]bool
+	finished []Recording
+}
+
+func newOwner(t require.TestingT) *owner {
+	settings := &timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return 30 * time.Second }}
+	return &owner{t: t, settings: settings, timeline: timeline.NewChannel(settings, 1), isRecorded: true, expected: map[int64]bool{}}
+}
+
+func (o *owner) CodeFields(c *wire.Codec) {
+	o.timeline.CodeFields(c)
+	o.log.CodeFields(c)
+}
+
+func (o *owner) commit(records []timeline.Record, changes ...Change) {
+	records = o.timeline.Propose(records, o.now)
+	for _, record := range records {
+		if record.Kind == timeline.KindSource {
+			o.expected[record.Sequence] = o.isRecorded
+			changes = append(changes, o.log.ProposeBoundaries(o.timeline, record.Sequence, o.isRecorded, func() ID { return ID(o.revision + 1) })...)
+		}
+	}
+	for _, change := range changes {
+		records = append(records, change.NewRecord(1))
+	}
+	o.revision++
+	for _, record := range records {
+		require.NoError(o.t, o.log.Apply(o.timeline, &record, timeline.Commit{Revision: o.revision, SentAt: o.now, ConfirmedAt: o.now}))
+	}
+}
+
+func (o *owner) wait(duration time.Duration) {
+	for end := o.now + duration; o.now < end; o.now += time.Second {
+		o.commit(nil)
+	}
+}
+
+func (o *owner) saveSegment() {
+	source := timeline.Source{
+		Broadcast: fmt.Sprint("b", o.broadcast), Index: o.index, IsTakeover: true,
+		Object: object.Ref{Key: object.Key{Channel: 1, Revision: o.revision + 1, Nonce: uint64(o.revision)}, Size: 1000},
+		Info:   media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: 4 * time.Second, Opaque: true},
+	}
+	_, records, err := o.timeline.ProposeSource(source, o.now, func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} })
+	require.NoError(o.t, err)
+	o.index++
+	o.commit(records)
+	o.wait(4 * time.Second)
+}
+
+func (o *owner) endBroadcast() {
+	if name := fmt.Sprint("b", o.broadcast); o.index > 0 {
+		for !o.timeline.PrepareClose(name) {
+			o.commit(nil)
+		}
+		records, err := o.timeline.ProposeClose(name)
+		require.NoError(o.t, err)
+		o.commit(records)
+	}
+	o.broadcast, o.index = o.broadcast+1, 0
+}
+
+// takeOver continues from a snapshot.
+func (o *owner) takeOver() {
+	snapshot := wire.Append(nil, wire.LatestVersion, o)
+	o.timeline, o.log = timeline.NewChannel(o.settings, 1), Log{}
+	require.NoError(o.t, wire.Decode(snapshot, wire.LatestVersion, o))
+	o.timeline.Recover(o.now, true, func(int64) (time.Duration, bool) { return 0, false })
+}
+
+// archiveAll commits a page for the pending segments of each recording, twice, and finishes the indexed ones.
+func (o *owner) archiveAll() {
+	for _, r := range append([]Recording{}, o.log.ListRecordings()...) {
+		for position, segment := range r.Pending {
+			require.Equal(o.t, r.GetPendingSequence()+int64(position), segment.Sequence)
+		}
+		page := Change{Kind: ChangePage, Recording: r.ID, Sequence: r.GetPendingSequence(), Page: PageRef{Count: len(r.Pending), Checksum: 1}}
+		o.commit(nil, page, page)
+		if current := *o.log.FindRecording(r.ID); current.IsIndexed() {
+			o.finished = append(o.finished, current)
+			o.commit(nil, Change{Kind: ChangeFinish, Recording: r.ID})
+		}
+	}
+}
+
+func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		o := newOwner(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"save":      func(*rapid.T) { o.saveSegment() },
+			"reconnect": func(*rapid.T) { o.broadcast, o.index = o.broadcast+1, 0 },
+			"end":       func(*rapid.T) { o.endBroadcast() },
+			"wait":      func(t *rapid.T) { o.wait(time.Duration(rapid.IntRange(1, 50).Draw(t, "seconds")) * time.Second) },
+			"switch":    func(*rapid.T) { o.isRecorded = !o.isRecorded },
+			"take over": func(*rapid.T) { o.takeOver() },
+			"archive":   func(*rapid.T) { o.archiveAll() },
+		})
+		o.wait(2 * time.Minute)
+		o.archiveAll()
+		require.Empty(t, o.log.ListRecordings())
+		counts := map[int64]int{}
+		for _, r := range o.finished {
+			require.Greater(t, r.EndSequence, r.FirstSequence)
+			require.True(t, o.expected[r.EndSequence-1], "recording has a segment from after its stop")
+			for sequence := r.FirstSequence; sequence < r.EndSequence; sequence++ {
+				counts[sequence]++
+			}
+		}
+		for sequence, isRecorded := range o.expected {
+			require.True(t, counts[sequence] == 1 || !isRecorded && counts[sequence] == 0, "sequence %d is in %d recordings", sequence, counts[sequence])
+		}
+	})
+}
+
+func TestRecordingWithoutPagesStaysBounded(t *testing.T) {
+	o := newOwner(t)
+	for range 1000 {
+		o.saveSegment()
+	}
+	r := *o.log.FindRecording(0)
+	require.Len(t, r.Pages, 1)
+	require.Equal(t, PageRef{Count: r.Pages[0].Count, Duration: time.Duration(r.Pages[0].Count) * 4 * time.Second, LostDuration: r.Pages[0].Duration}, r.Pages[0])
+	require.EqualValues(t, 999, r.GetNextSequence())
+	require.Less(t, len(wire.Append(nil, wire.LatestVersion, &o.log)), MaxPendingSize)
+	require.Len(t, o.log.recent, maxRecentCount)
+
+	// A page that was prepared before the drops changes nothing.
+	o.commit(nil, Change{Kind: ChangePage, Recording: r.ID, Sequence: 1, Page: PageRef{Count: 990, Checksum: 1}})
+	require.Equal(t, r.Pages, o.log.FindRecording(0).Pages)
+}
+
+func TestLongRecordingContinuesInANewOne(t *testing.T) {
+	o := newOwner(t)
+	for range maxPageCount + 10 {
+		o.saveSegment()
+		o.archiveAll()
+	}
+	require.Len(t, o.finished, 1)
+	require.Equal(t, o.finished[0].EndSequence, o.log.FindRecording(0).FirstSequence)
+}
+
+func TestPageAndPlaylists(t *testing.T) {
+	tracks := []Track{{Name: "source", Supplier: "source"}, {Name: "low", Supplier: "low"}, {Name: "high", Supplier: "low", Gap: timeline.GapShed}}
+	entry := Entry{Duration: 4 * time.Second, Tracks: tracks}
+	page := Page{Entries: []Entry{entry, entry, entry, entry}, Variants: []timeline.Variant{
+		{Name: "source", Label: "source", Format: media.Format{Width: 4, Height: 2}}, {Name: "high", Label: "high", Format: media.Format{Width: 2, Height: 1}},
+		{Name: "sound", Label: "sound", Format: media.Format{AudioCodec: "mp4a.40.2"}},
+	}}
+	page.Entries[0].Discontinuity = true
+	page.Entries[1].RemoveFile("low")
+	page.Entries[2].RemoveFile("source")
+	var decoded Page
+	require.NoError(t, wire.Decode(wire.Append(nil, MinVersion, &page), MinVersion, &decoded))
+	require.Equal(t, page, decoded)
+	require.Equal(t, PageRef{Count: 4, Duration: 16 * time.Second, LostDuration: 4 * time.Second, Checksum: 9}, page.Summarize(9))
+
+	playlist := Playlist{FirstSequence: 7, Entries: page.Entries, Variants: page.Variants, IsEnded: true}
+	require.Equal(t, strings.Fields(`#EXTM3U #EXT-X-VERSION:3 #EXT-X-TARGETDURATION:4 #EXT-X-PLAYLIST-TYPE:EVENT #EXT-X-MEDIA-SEQUENCE:7
+		#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:00.000Z #EXT-X-SPARECAST-GAP:REASON=shed #EXTINF:4.000, ../segments/7-low.ts
+		#EXT-X-SPARECAST-GAP:REASON=archive #EXTINF:4.000, ../segments/8-source.ts
+		#EXT-X-GAP #EXT-X-SPARECAST-GAP:REASON=archive #EXTINF:4.000, ../segments/9-source.ts
+		#EXT-X-DISCONTINUITY #EXT-X-SPARECAST-GAP:REASON=shed #EXTINF:4.000, ../segments/10-low.ts #EXT-X-ENDLIST`),
+		strings.Fields(string(playlist.RenderMedia("high", timeline.ViewFilled))))
+	require.Equal(t, 4, strings.Count(string(playlist.RenderMedia("high", timeline.ViewGaps)), "#EXT-X-GAP\n"))
+	require.Contains(t, string(playlist.RenderMedia("sound", timeline.ViewFilled)), "\n../segments/audio.7-source.ts\n")
+
+	require.Regexp(t, `\nr/source/filled.m3u8\n.*\nr/high/filled.m3u8\n.*CODECS="mp4a.40.2".*\nr/sound/filled.m3u8\n$`, string(playlist.RenderMultivariant("r/", false)))
+	playlist.Entries[3].IsDependent = true
+	require.NotRegexp(t, "source|sound", string(playlist.RenderMultivariant("", true)))
+}

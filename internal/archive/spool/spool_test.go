@@ -1,0 +1,143 @@
+package spool
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
+)
+
+const (
+	testKey   = "a.b/1/0-source.ts"
+	testQuota = 20 * 8192
+)
+
+// testContent takes 8 KiB.
+var testContent = bytes.Repeat([]byte("content "), 1000)
+
+type testServer struct {
+	*Spool
+	disk   *vfstest.Disk
+	view   atomic.Pointer[cluster.View]
+	routes atomic.Pointer[http.ServeMux]
+	client *http.Client
+}
+
+func (s *testServer) GetView() (*cluster.View, <-chan struct{}) { return s.view.Load(), nil }
+
+func (s *testServer) open(t *testing.T) {
+	var err error
+	s.Spool, err = Open(Options{
+		Directory: s.disk.Mount(), GetQuota: func() int64 { return testQuota }, MaxMemoryBytes: 1 << 20, Membership: s, Client: s.client, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	routes := http.NewServeMux()
+	s.RegisterPeerRoutes(routes)
+	s.routes.Store(routes)
+}
+
+// testWithServers starts one server in each element of zones.
+func testWithServers(t *testing.T, zones []string, test func(*testing.T, []*testServer)) {
+	nettest.Run(t, 1, func(t *testing.T, network *nettest.Network) {
+		var servers []*testServer
+		var members []cluster.Server
+		for index, zone := range zones {
+			name := fmt.Sprint("s", index)
+			process := network.AddHost(name).StartProcess()
+			t.Cleanup(process.Kill)
+			s := &testServer{disk: vfstest.NewDisk(1), client: process.NewClient()}
+			s.open(t)
+			listener := process.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.routes.Load().ServeHTTP(w, r) }))
+			listener.Start()
+			servers = append(servers, s)
+			members = append(members, cluster.Server{ID: cluster.ServerID(1 + index), Name: name, Zone: zone, PeerURL: listener.URL, State: cluster.StateServing})
+		}
+		for index, s := range servers {
+			s.view.Store(&cluster.View{Self: members[index].ID, Servers: members, HasQuorum: true})
+		}
+		test(t, servers)
+	})
+}
+
+func requireContent(t *testing.T, s *testServer, key string) {
+	body, size, err := s.Open(t.Context(), key, 3)
+	require.NoError(t, err)
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(testContent[3:], data) && size == int64(len(data)), "%s has other bytes", key)
+}
+
+func listHolders(servers []*testServer, key string) (holders []*testServer) {
+	for _, s := range servers {
+		if _, exists := s.Spool.disk.findFile(key); exists {
+			holders = append(holders, s)
+		}
+	}
+	return holders
+}
+
+func TestFilesSurvivePowerLossAndAZone(t *testing.T) {
+	testWithServers(t, []string{"a", "a", "a", "a", "a", "b"}, func(t *testing.T, servers []*testServer) {
+		for index := range 10 {
+			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprintf("a/%d/x", index), testContent, false))
+		}
+		for _, s := range servers[:5] {
+			s.disk = vfstest.NewDisk(1)
+			s.open(t)
+		}
+		servers[5].disk.LosePower()
+		servers[5].open(t)
+		require.EqualValues(t, 10*8192, servers[5].GetUsedBytes())
+		for index := range 10 {
+			requireContent(t, servers[1], fmt.Sprintf("a/%d/x", index))
+		}
+		require.ErrorIs(t, servers[1].Check(t.Context(), "a/10/x"), ErrNotFound)
+	})
+}
+
+func TestQuotaLeavesRoomForAnIndex(t *testing.T) {
+	testWithServers(t, []string{"", ""}, func(t *testing.T, servers []*testServer) {
+		for index := range 20 {
+			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprint("a/1/", index), testContent, false))
+		}
+		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, false), ErrFull)
+		require.NoError(t, servers[0].Put(t.Context(), "a/1/0", testContent, false), "a repetition needs no room")
+		require.NoError(t, servers[0].Put(t.Context(), "a/1/page", testContent, true))
+		for _, key := range servers[0].ListLocalKeys() {
+			require.NoError(t, servers[0].RemoveLocal(key))
+		}
+		require.Zero(t, servers[0].GetUsedBytes())
+		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, false), ErrFull, "one copy is not enough")
+	})
+}
+
+func TestCorruptCopyIsNeverServedAndIsReplaced(t *testing.T) {
+	testWithServers(t, []string{"", "", ""}, func(t *testing.T, servers []*testServer) {
+		for _, s := range servers {
+			go s.RunRepair(t.Context(), func(context.Context, string) bool { return true })
+		}
+		require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, false))
+		time.Sleep(2 * writeGrace)
+		holders := listHolders(servers, testKey)
+		require.Len(t, holders, 2)
+		holders[0].disk.Corrupt([]byte("content content"))
+		for range 10 {
+			requireContent(t, holders[0], testKey)
+		}
+		require.ErrorIs(t, holders[0].ReadLocal(t.Context(), testKey, func([]byte) error { return nil }), ErrNotFound)
+		time.Sleep(2 * verificationInterval)
+		require.Len(t, listHolders(servers, testKey), 2)
+	})
+}
