@@ -33,6 +33,8 @@ type Load struct {
 	SlotsPerWorker int     // Default: 1.
 	PayloadScale   float64 // Default: 0.001.
 	LatencyMode    string  // Default: standard.
+	// LowLatencyCount of the channels have low latency, and the most viewers.
+	LowLatencyCount int
 	// Scenario, if set, is a scenario file that replaces the fields above, except PayloadScale.
 	Scenario string
 	// WorkerHost, if set, runs the workers apart from the other clients.
@@ -40,15 +42,18 @@ type Load struct {
 }
 
 func (l Load) formatScenario(seed uint64) string {
-	channelCount := cmp.Or(l.ChannelCount, 12)
+	channelCount, popular := cmp.Or(l.ChannelCount, 12), ""
+	if l.LowLatencyCount > 0 {
+		popular = fmt.Sprintf("{name: popular, count: %d, latency_mode: low}, ", l.LowLatencyCount)
+	}
 	return cmp.Or(l.Scenario, fmt.Sprintf(`
 duration: %v
 seed: %d
 load: 0.6
-channels: [{name: streams, count: %d, latency_mode: %q}]
+channels: [%s{name: streams, count: %d, latency_mode: %q}]
 workers: [{name: runners, count: %d, slots: %d, speed: [0.6, 1.4]}]
-viewers: {count: %[3]d, link_mbps: [2, 30]}
-`, l.Duration, seed, channelCount, l.LatencyMode, cmp.Or(l.WorkerCount, 4*channelCount), cmp.Or(l.SlotsPerWorker, 1)))
+viewers: {count: %d, link_mbps: [2, 30]}
+`, l.Duration, seed, popular, channelCount-l.LowLatencyCount, l.LatencyMode, cmp.Or(l.WorkerCount, 4*channelCount), cmp.Or(l.SlotsPerWorker, 1), channelCount))
 }
 
 // Run is a load on a cluster.
