@@ -76,9 +76,11 @@ func (c *Channel) describeRendition(rendition int, output media.Output) Variant 
 		v.Bandwidth = max(v.Bandwidth, v.AverageBandwidth*5/4+50_000) // For the encoder's buffer and MPEG-TS.
 	case v.Bandwidth > 0:
 		v.AverageBandwidth = v.Bandwidth // Synthetic segments have one size, which may be scaled.
-	default: // They are proportional to their source. A channel with parts is offered before its first result.
+	case c.hasVariantParts(): // It is offered before its first result, which will be proportional to the source.
 		v.Bandwidth = max(1, int(int64(output.Bitrate)*int64(c.broadcast.peakBitrates[0])/usualSourceBitrate))
 		v.AverageBandwidth = v.Bandwidth
+	default:
+		v.Bandwidth = v.AverageBandwidth
 	}
 	return v
 }
