@@ -46,7 +46,7 @@ export async function startSession(devArguments) {
   page.on('pageerror', (error) => pageErrors.push(error.message));
   // Violations of the content security policy are console errors. The tests provoke failed requests.
   page.on('console', (message) => message.type() === 'error' && !message.text().startsWith('Failed to load resource') && pageErrors.push(message.text()));
-  page.on('request', (request) => (!request.url().startsWith(baseURL) || request.url().includes(manifest.admin_token)) && pageErrors.push(`request to ${request.url()}`));
+  page.on('request', (request) => (!request.url().replace(/^blob:/, '').startsWith(baseURL) || request.url().includes(manifest.admin_token)) && pageErrors.push(`request to ${request.url()}`));
   async function callAPI(method, path, body) {
     const response = await fetch(baseURL + path, {method, body: JSON.stringify(body), headers: {Authorization: `Bearer ${manifest.admin_token}`}});
     const result = response.status === 204 ? {} : await response.json();

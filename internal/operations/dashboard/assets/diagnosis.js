@@ -18,7 +18,7 @@ const MISSED_SHARE_THRESHOLD = 0.01;
 export function countRecentEntries({ samples }, rendition) {
   const counts = samples.filter((sample) => sample.age_seconds < 60).flatMap((sample) => sample.renditions)
     .filter(({ name }) => name === (rendition ?? name));
-  /** @param {Exclude<keyof RenditionCounts, "name">} outcome */
+  /** @param {Exclude<keyof RenditionCounts, "name" | "lowest">} outcome */
   const sumOutcome = (outcome) => counts.reduce((sum, count) => sum + count[outcome], 0);
   const [published, shed, missed, inputErrors] = [sumOutcome("published"), sumOutcome("shed"), sumOutcome("missed"), sumOutcome("input_errors")];
   const recordedSeconds = samples[0]?.age_seconds ?? 0;
