@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
@@ -90,6 +91,7 @@ type mirror struct {
 	keyOwners    table[string]     // Channel name by stream key hash.
 	receipts     table[string]     // ID of the last commit by server name.
 	tokens       table[token]      // By hash.
+	adminTokens  table[token]      // A subset of tokens, of which most may be read tokens.
 	staleTokens  table[struct{}]   // By hash; see SeedTrust.
 	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
 	seeding      table[seedState]  // Only operatorSeedName.
@@ -111,7 +113,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
 	m.marks.prefix, m.channels.complete = settingsPrefix+"marks/", m.attachMarks
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
-	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
+	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", m.indexToken
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
 	m.settings.prefix, m.settings.kind = settingsPrefix+"overrides/", "settings"
 	m.ladders.prefix, m.ladders.kind = settingsPrefix+"ladders/", "ladder"
@@ -133,6 +135,19 @@ func (m *mirror) indexChannel(previous, current *channelRecord) {
 	}
 	if previous.exists() {
 		m.channelsByID.CompareAndDelete(previous.ID, previous)
+	}
+}
+
+func (m *mirror) indexToken(previous, current *token) {
+	record := cmp.Or(current, previous)
+	if record == nil {
+		return
+	}
+	if record.Role == RoleAdmin {
+		m.adminTokens.set(record.Hash, current)
+	}
+	if record.Role != RoleRead || !record.RevokedAt.IsZero() {
+		broadcastSignal(&m.accessChanged)
 	}
 }
 

@@ -10,9 +10,7 @@ import (
 func (r *Registry) ExportAdminTokens() []byte {
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
-	tokens := slices.DeleteFunc(slices.Collect(r.mirror.tokens.iterate()), func(t *token) bool { return t.Role != RoleAdmin })
-	slices.SortFunc(tokens, compareTokens)
-	data, _ := json.Marshal(tokens) // No field can fail.
+	data, _ := json.Marshal(slices.SortedFunc(r.mirror.adminTokens.iterate(), compareTokens)) // No field can fail.
 	return data
 }
 

@@ -117,7 +117,7 @@ func (d *draft) putToken(record token) {
 // RevokeToken revokes a token for good. It refuses to revoke the last admin token that never expires.
 func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	// A write's conditions cover only the keys that it read, not a token that the mirror lacks.
-	if _, err := r.ListTokens(ctx); err != nil {
+	if err := r.ConfirmCaller(ctx); err != nil {
 		return err
 	}
 	_, err := commitWrite(ctx, r, 1, func(d *draft) (any, error) {

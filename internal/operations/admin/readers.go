@@ -28,7 +28,8 @@ func (h *Handler) requireRole(pattern string, next http.HandlerFunc) http.Handle
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		secret := httpapi.GetBearerToken(r)
-		if h.registry.AuthenticateAdmin(r.Context(), secret) == nil || !h.registry.IsReadToken(secret) { // A failure has made the mirror current.
+		// A failed authentication has made the mirror current, so a new read token is then known.
+		if !h.registry.IsReadToken(secret) && (h.registry.AuthenticateAdmin(r.Context(), secret) == nil || !h.registry.IsReadToken(secret)) {
 			requireAdmin(w, r)
 			return
 		}

@@ -65,7 +65,7 @@ type Dispatcher struct {
 	transferCounts     map[transferKey]int
 	quarantine         quarantine
 	delegation         delegation
-	usage              map[string]lending.CoreSeconds // By pool, since TakeUsage.
+	usage              map[string]*lending.CoreSeconds // By pool, since TakeUsage.
 	isStopped          bool
 }
 
@@ -92,7 +92,7 @@ func New(options Options) (*Dispatcher, error) {
 		options:            options,
 		logger:             options.Logger,
 		signer:             signer,
-		usage:              map[string]lending.CoreSeconds{},
+		usage:              map[string]*lending.CoreSeconds{},
 		tracker:            shedding.NewTracker(),
 		held:               heldSlices{jobs: map[job.ID]map[media.Slice]heldSlice{}},
 		verification:       verification.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),

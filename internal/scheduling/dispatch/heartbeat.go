@@ -71,6 +71,7 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 		return false
 	}
 	d.lastWorkerID++
+	s.usage = d.getPoolUsage(s.identity.Pool)
 	s.id, s.slots, s.lastHeard = d.lastWorkerID, heartbeat.Slots, monotonic.Now()
 	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
 	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Unreachable: s.unreachable, Running: appendProgress(nil, heartbeat)}

@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/lending"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
@@ -34,7 +35,7 @@ type session struct {
 	lastHeard     time.Duration
 	encoderStatus workerproto.EncoderStatus
 	joinedAt      time.Duration
-	lentTime      time.Duration // Slot time since the last TakeUsage.
+	usage         *lending.CoreSeconds // Of its pool.
 	slots         int
 	isLeaving     bool
 	// encodedBundles are the attempts of the latest heartbeat whose encode had finished, and previousBundles those of the one before.

@@ -154,7 +154,6 @@ func (d *Dispatcher) removeSession(s *session, reason endReason) {
 	if d.sessions[s.id] != s {
 		return
 	}
-	d.collectLentTime(s)
 	delete(d.sessions, s.id)
 	delete(d.sessionsByIdentity, s.identity)
 	d.scheduler.RemoveWorker(monotonic.Now(), s.id)

@@ -16,31 +16,30 @@ import (
 // maxLentGap is the longest interval between heartbeats that counts as lent. After it, the worker may have joined another server.
 const maxLentGap = timing.Failure
 
+// workersPerLock keeps a large page from delaying the scheduler.
+const workersPerLock = 1000
+
 // recordLentTime is called for a heartbeat, before it changes the session. The caller holds the mutex.
 func (s *session) recordLentTime(now time.Duration) {
 	if gap := now - s.lastHeard; gap <= maxLentGap {
-		s.lentTime += time.Duration(s.slots) * gap
+		s.usage.Lent += float64(s.slots) * gap.Seconds()
 	}
 }
 
-// collectLentTime requires the mutex.
-func (d *Dispatcher) collectLentTime(s *session) {
-	d.addUsage(s.identity.Pool, lending.CoreSeconds{Lent: s.lentTime.Seconds()})
-	s.lentTime = 0
+// getPoolUsage returns the pool's sums since TakeUsage, which stay at one address. The caller holds the mutex.
+func (d *Dispatcher) getPoolUsage(pool string) *lending.CoreSeconds {
+	if d.usage[pool] == nil {
+		d.usage[pool] = new(lending.CoreSeconds)
+	}
+	return d.usage[pool]
 }
 
 // recordSlotTime is scheduler.Options.OnSlotTime.
 func (d *Dispatcher) recordSlotTime(pool string, seconds float64, isUsed bool) {
-	if isUsed {
-		d.addUsage(pool, lending.CoreSeconds{Used: seconds})
+	if usage := d.getPoolUsage(pool); isUsed {
+		usage.Used += seconds
 	} else {
-		d.addUsage(pool, lending.CoreSeconds{Discarded: seconds})
-	}
-}
-
-func (d *Dispatcher) addUsage(pool string, usage lending.CoreSeconds) {
-	if usage != (lending.CoreSeconds{}) {
-		d.usage[pool] = d.usage[pool].Add(usage, 1)
+		usage.Discarded += seconds
 	}
 }
 
@@ -48,12 +47,13 @@ func (d *Dispatcher) addUsage(pool string, usage lending.CoreSeconds) {
 func (d *Dispatcher) TakeUsage() map[string]lending.CoreSeconds {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, s := range d.sessions {
-		d.collectLentTime(s)
+	usages := map[string]lending.CoreSeconds{}
+	for pool, usage := range d.usage {
+		if *usage != (lending.CoreSeconds{}) {
+			usages[pool], *usage = *usage, lending.CoreSeconds{}
+		}
 	}
-	usage := d.usage
-	d.usage = map[string]lending.CoreSeconds{}
-	return usage
+	return usages
 }
 
 // ListWorkers returns a page of the attached workers. It selects them without the mutex.
@@ -81,10 +81,14 @@ func (d *Dispatcher) ListWorkers(query lending.WorkerQuery) (page lending.Worker
 		}
 	}
 	keepFirst()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, s := range selected {
-		page.Workers = append(page.Workers, d.describeWorker(s, monotonic.Now()))
+	page.Workers = make([]lending.Worker, 0, len(selected))
+	for chunk := range slices.Chunk(selected, workersPerLock) {
+		d.mutex.Lock()
+		now := monotonic.Now()
+		for _, s := range chunk {
+			page.Workers = append(page.Workers, s.describeWorker(now))
+		}
+		d.mutex.Unlock()
 	}
 	return page
 }
@@ -94,7 +98,7 @@ func formatListedID(s *session) string {
 }
 
 // describeWorker requires the mutex.
-func (d *Dispatcher) describeWorker(s *session, now time.Duration) lending.Worker {
+func (s *session) describeWorker(now time.Duration) lending.Worker {
 	worker := lending.Worker{
 		ID: s.listedID, Name: s.identity.Name, Pool: s.identity.Pool, State: "active", SlotCount: s.slots, JobCount: len(s.progress),
 		Encoder: cmp.Or(s.encoderStatus.Program, s.encoderSettings.Kind), FallbackReason: s.encoderStatus.FallbackReason,

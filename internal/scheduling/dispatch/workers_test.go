@@ -14,7 +14,7 @@ import (
 
 // createSessions returns a dispatcher that has only sessions, in 10 pools.
 func createSessions(count int) *Dispatcher {
-	d := &Dispatcher{sessions: map[scheduler.WorkerID]*session{}, usage: map[string]lending.CoreSeconds{}}
+	d := &Dispatcher{sessions: map[scheduler.WorkerID]*session{}}
 	for index := range count {
 		s := &session{identity: workerproto.Identity{Pool: fmt.Sprint("pool-", index%10), Name: fmt.Sprint("runner-", index)}}
 		s.listedID = formatListedID(s)
@@ -48,17 +48,5 @@ func BenchmarkListWorkers(b *testing.B) {
 				d.ListWorkers(lending.WorkerQuery{Limit: limit})
 			}
 		})
-	}
-}
-
-func BenchmarkTakeUsage(b *testing.B) {
-	d := createSessions(50_000)
-	for b.Loop() {
-		b.StopTimer()
-		for _, s := range d.sessions {
-			s.lentTime = 1
-		}
-		b.StartTimer()
-		d.TakeUsage()
 	}
 }
