@@ -61,7 +61,7 @@ func (r *Result) computeVerdict() (verdict string, err error) {
 		failures = append(failures, fmt.Sprintf("promises were violated %d times; the first: %v", r.Coverage.ViolationCount, r.Violations[0]))
 	}
 	if r.StallSeconds > 0 {
-		failures = append(failures, fmt.Sprintf("viewers stalled for %.3f s", r.StallSeconds))
+		failures = append(failures, fmt.Sprintf("viewers stalled for %.3f s, first %+v", r.StallSeconds, r.Stalls[:min(1, len(r.Stalls))]))
 	}
 	switch {
 	case len(failures) > 0:

@@ -131,6 +131,7 @@ type ResultUpload struct {
 type ViewerStall struct {
 	Channel    string
 	Start, End time.Duration
+	Rendition  string  // The variant that it played last, if any.
 	Weight     float64 // The number of viewers that this one represents; 0 means 1.
 }
 

@@ -65,6 +65,7 @@ func (a *Accumulator) Record(event history.Event) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.totals.StallSeconds += event.Weight * (event.End - event.Start).Seconds()
+		a.totals.addStalls(Stall{Channel: event.Channel, Rendition: event.Rendition, TimeSeconds: event.Start.Seconds(), Seconds: (event.End - event.Start).Seconds()})
 	case history.ViewerPlayback:
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

@@ -132,6 +132,7 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		ViewerDelayMsP50:       totals.ViewerDelay.findQuantile(0.5),
 		ViewerDelayMsP99:       totals.ViewerDelay.findQuantile(0.99),
 		StallSeconds:           totals.StallSeconds,
+		Stalls:                 totals.Stalls,
 		StorageWritesPerSecond: divide(float64(usage.StorageWriteCount), (usage.To - usage.From).Seconds()),
 		ServerCPUMsPerSegment:  divide(usage.CPUTime.Seconds()*1000, float64(totals.sumSeconds(from, to).SegmentCount)),
 		ServerSentMBPerSegment: divide(float64(usage.SentBytes)/1e6, float64(totals.sumSeconds(from, to).SegmentCount)),

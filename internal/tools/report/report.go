@@ -63,6 +63,7 @@ type ClusterFigures struct {
 	ResultListingMsP99     int64   `json:"result_listing_ms_p99"`
 	ResultListingMsMax     int64   `json:"result_listing_ms_max"`
 	StallSeconds           float64 `json:"stall_seconds"`
+	Stalls                 []Stall `json:"stalls,omitempty"`
 	ViewerDelayMsP50       int64   `json:"viewer_delay_ms_p50"`
 	ViewerDelayMsP99       int64   `json:"viewer_delay_ms_p99"`
 	LowestGapCount         int64   `json:"lowest_gaps_without_owner_failure"`

@@ -73,6 +73,7 @@ type Totals struct {
 	Phases            PhaseHistograms
 	MaxAppendInterval time.Duration
 	StallSeconds      float64
+	Stalls            []Stall
 	LowestGapCount    int64 // Gaps of the lowest rendition, except around a failure of the channel's owner.
 
 	UploadAttemptCount int64
@@ -121,6 +122,7 @@ func (t *Totals) Merge(part *Totals) error {
 	addCounts(t.FailedUploadCounts, part.FailedUploadCounts)
 	t.MaxAppendInterval = max(t.MaxAppendInterval, part.MaxAppendInterval)
 	t.StallSeconds += part.StallSeconds
+	t.addStalls(part.Stalls...)
 	t.LowestGapCount += part.LowestGapCount
 	t.UploadAttemptCount += part.UploadAttemptCount
 	t.WorkerFaults = append(t.WorkerFaults, part.WorkerFaults...)

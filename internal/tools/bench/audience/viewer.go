@@ -34,6 +34,7 @@ type player struct {
 	Viewer
 	audience     *Audience
 	variants     []variant // The last is the highest that the link carries.
+	rendition    string    // Of the latest download.
 	isPlaying    bool
 	nextSequence int64         // Of the next segment to download.
 	bufferEnd    time.Duration // When the buffer will be empty.
@@ -104,6 +105,7 @@ func (p *player) playItems(ctx context.Context, items []entry, rendition string)
 	a := p.audience
 	for _, e := range items {
 		start := a.options.Clock.Now()
+		p.rendition = rendition
 		fetch := a.fetchObject(ctx, p.Channel, e.resolvePath(p.Channel, rendition), a.selectServer(nil))
 		if fetch.Status != http.StatusOK { // The player skips it, and its buffer drains.
 			continue
@@ -136,7 +138,7 @@ func (p *player) playItems(ctx context.Context, items []entry, rendition string)
 func (p *player) recordStall() {
 	options := &p.audience.options
 	if now := options.Clock.Now(); now > p.bufferEnd {
-		options.Recorder.Record(history.ViewerStall{Channel: p.Channel, Start: p.bufferEnd, End: now, Weight: p.Weight})
+		options.Recorder.Record(history.ViewerStall{Channel: p.Channel, Rendition: p.rendition, Start: p.bufferEnd, End: now, Weight: p.Weight})
 		p.bufferEnd = now
 	}
 }
