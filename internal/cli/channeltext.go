@@ -51,6 +51,9 @@ func printChannelWithState(w io.Writer, channel admin.Channel, state string) {
 		fmt.Fprintf(w, "Latency mode\t%s\n", escapeText(string(channel.LatencyMode)))
 		fmt.Fprintf(w, "Record\t%t\nPlayback policy\t%s\nLadder\t%s\n", channel.Record, escapeText(string(channel.PlaybackPolicy)), escapeText(channel.Ladder))
 	}
+	if !channel.StartedAt.IsZero() {
+		fmt.Fprintf(w, "Started\t%s\nThumbnail\t%s\n", channel.StartedAt.Format(time.RFC3339), escapeText(channel.ThumbnailURL))
+	}
 	if channel.MaxBitrate > 0 {
 		fmt.Fprintf(w, "Max bitrate\t%.2f Mbit/s\n", float64(channel.MaxBitrate)/1e6)
 	}
@@ -71,6 +74,9 @@ func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
 		state = "unknown"
 	case detail.SilenceSeconds > 0:
 		state = "live, no input"
+	}
+	if detail.Live && detail.BroadcastLadder != "" && detail.BroadcastLadder != detail.Ladder {
+		detail.Ladder = fmt.Sprintf("%s; next broadcast: %s", detail.BroadcastLadder, detail.Ladder)
 	}
 	printChannelWithState(w, detail.Channel, state)
 	if detail.EndReason != "" {

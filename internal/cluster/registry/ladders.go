@@ -149,7 +149,7 @@ func (r *Registry) DeleteLadder(ctx context.Context, name string, precondition P
 		usesKey := ladderUsesPrefix + name
 		d.readRevisions[usesKey] = d.revisions[usesKey]
 		if users := d.listLadderUsers(name); len(users) > 0 {
-			return none, fmt.Errorf("%w: %d channels have ladder %q, such as %q; give them another first", ErrConflict, len(users), name, slices.Min(users))
+			return none, fmt.Errorf("%w: ladder %q is in use (channel count %d, such as %q); give those channels another first", ErrConflict, name, len(users), slices.Min(users))
 		}
 		if err = d.ladders.deleteValue(d, name, precondition); err == nil {
 			d.records[usesKey] = nil
