@@ -126,7 +126,7 @@ var resultFormats = map[string]encoder.Format{
 
 func (s *server) buildScheduling() (err error) {
 	s.thumbnails = thumbnail.NewStore(thumbnail.Options{
-		Membership: s.membership, PeerClient: s.peerClient, Format: &s.format, GetLiveState: s.registry.GetLiveState,
+		Membership: s.membership, Calls: peer.NewStreamClient(s.credentials.NewDataClient()), Format: &s.format, GetLiveState: s.registry.GetLiveState,
 		MaxBytes: int(s.capacity.heapBytes / 8), Registerer: s.metrics,
 	})
 	s.dispatcher, err = dispatch.New(dispatch.Options{

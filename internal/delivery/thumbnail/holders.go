@@ -3,16 +3,13 @@ package thumbnail
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -21,10 +18,10 @@ import (
 const (
 	holderCount = 2
 
-	writePath      = "/peer/v1/thumbnails/write"
-	readPath       = "/peer/v1/thumbnails/read"
-	maxMessageSize = media.MaxThumbnailSize + 64
-	callTimeout    = timing.Failure
+	// callsPath has its own streams, so that no commit or playlist waits behind a picture.
+	callsPath                     = "/peer/v1/thumbnails/calls"
+	writeProcedure, readProcedure = "write", "read"
+	callTimeout                   = timing.Failure
 )
 
 // findHolders ranks the eligible servers by rendezvous hashing, so a failure changes only one holder of a channel. The
@@ -78,7 +75,7 @@ func (s *Store) writeCopies(ctx context.Context, view *cluster.View, picture Pic
 		if holder.ID == view.Self {
 			failures[index] = s.putLocal(picture)
 		} else {
-			calls.Go(func() { _, failures[index] = s.callHolder(ctx, holder, writePath, picture) })
+			calls.Go(func() { _, failures[index] = s.callHolder(ctx, holder, writeProcedure, picture) })
 		}
 	}
 	calls.Wait()
@@ -104,7 +101,7 @@ func (s *Store) readNewest(ctx context.Context, view *cluster.View, id channel.I
 		if reply.isFresh || holder.ID == view.Self {
 			continue
 		}
-		body, callErr := s.callHolder(ctx, holder, readPath, Picture{Channel: id})
+		body, callErr := s.callHolder(ctx, holder, readProcedure, Picture{Channel: id})
 		if callErr == nil {
 			callErr = wire.Decode(body, wire.LatestVersion, &reply)
 		}
@@ -117,31 +114,36 @@ func (s *Store) readNewest(ctx context.Context, view *cluster.View, id channel.I
 	return newest, err
 }
 
-func (s *Store) callHolder(ctx context.Context, holder cluster.Server, path string, picture Picture) ([]byte, error) {
+func (s *Store) callHolder(ctx context.Context, holder cluster.Server, procedure string, picture Picture) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return peer.Post(ctx, s.options.PeerClient, holder.PeerURL+path, wire.Append(nil, FormatVersion, &picture))
+	return s.options.Calls.Call(ctx, holder.PeerURL+callsPath, procedure, encodeMessage(&picture, len(picture.File)))
+}
+
+func encodeMessage(message wire.Message, fileSize int) []byte {
+	const maxHeaderSize = 64
+	return wire.Append(make([]byte, 0, maxHeaderSize+fileSize), FormatVersion, message)
+}
+
+func (s *Store) listProcedures() peer.Procedures {
+	return peer.Procedures{
+		writeProcedure: func(_ context.Context, request []byte) ([]byte, error) {
+			var picture Picture
+			if err := wire.Decode(request, wire.LatestVersion, &picture); err != nil {
+				return nil, err
+			}
+			return nil, s.putLocal(picture)
+		},
+		readProcedure: func(_ context.Context, request []byte) ([]byte, error) {
+			var query Picture
+			err := wire.Decode(request, wire.LatestVersion, &query)
+			reply := s.getLocal(query.Channel)
+			return encodeMessage(&reply, len(reply.File)), err
+		},
+	}
 }
 
 // RegisterPeerRoutes serves the calls of the other servers.
 func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
-	handle := func(path string, serve func(http.ResponseWriter, Picture) error) {
-		router.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-			var picture Picture
-			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageSize))
-			if err == nil {
-				err = wire.Decode(body, wire.LatestVersion, &picture)
-			}
-			if err != nil {
-				httpapi.WriteError(w, http.StatusBadRequest, err)
-			} else if err := serve(w, picture); err != nil {
-				httpapi.WriteError(w, http.StatusServiceUnavailable, err)
-			}
-		})
-	}
-	handle(writePath, func(_ http.ResponseWriter, picture Picture) error { return s.putLocal(picture) })
-	handle(readPath, func(w http.ResponseWriter, query Picture) error {
-		_, _ = w.Write(wire.Append(nil, FormatVersion, new(s.getLocal(query.Channel)))) // The caller asks the other holder after a failure.
-		return nil
-	})
+	router.HandleFunc("GET "+callsPath, s.listProcedures().ServeHTTP)
 }

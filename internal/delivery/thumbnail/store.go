@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -52,10 +51,15 @@ func (p *Picture) isNewerThan(other *Picture) bool {
 	return len(p.File) > 0 && (len(other.File) == 0 || p.Sequence > other.Sequence)
 }
 
+// Caller is a peer.StreamClient.
+type Caller interface {
+	Call(ctx context.Context, url, procedure string, request []byte) ([]byte, error)
+}
+
 // Options configure a Store.
 type Options struct {
 	Membership cluster.Membership
-	PeerClient *http.Client
+	Calls      Caller
 	Format     *wire.Format
 	// GetLiveState reads a mirror, which may lag.
 	GetLiveState func(id channel.ID) (state channel.LiveState, isLive bool)

@@ -1,11 +1,13 @@
 package thumbnail
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
@@ -26,7 +29,7 @@ type testCluster struct {
 	mutex    sync.Mutex
 	servers  []cluster.Server
 	stores   []*Store
-	handlers map[string]http.Handler // By host; absent for a server that does not answer.
+	handlers map[string]peer.Procedures // By host; absent for a server that does not answer.
 	live     map[channel.ID]channel.LiveState
 }
 
@@ -41,16 +44,14 @@ func (m testMembership) GetView() (*cluster.View, <-chan struct{}) {
 	return &cluster.View{Self: m.self, Servers: slices.Clone(m.servers), HasQuorum: true}, nil
 }
 
-func (c *testCluster) RoundTrip(request *http.Request) (*http.Response, error) {
+func (c *testCluster) Call(ctx context.Context, url, procedure string, request []byte) ([]byte, error) {
 	c.mutex.Lock()
-	handler := c.handlers[request.URL.Host]
+	procedures := c.handlers[strings.TrimSuffix(strings.TrimPrefix(url, "http://"), callsPath)]
 	c.mutex.Unlock()
-	if handler == nil {
+	if procedures == nil {
 		return nil, errors.New("connection refused")
 	}
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
-	return recorder.Result(), nil
+	return procedures[procedure](ctx, request)
 }
 
 func (c *testCluster) getLiveState(id channel.ID) (channel.LiveState, bool) {
@@ -68,7 +69,7 @@ func (c *testCluster) update(change func()) {
 
 // newTestCluster has channel 1 live.
 func newTestCluster(t testing.TB, serverCount int) *testCluster {
-	c := &testCluster{handlers: map[string]http.Handler{}, live: map[channel.ID]channel.LiveState{1: {}}, stores: make([]*Store, serverCount)}
+	c := &testCluster{handlers: map[string]peer.Procedures{}, live: map[channel.ID]channel.LiveState{1: {}}, stores: make([]*Store, serverCount)}
 	for index := range serverCount {
 		name := fmt.Sprint("server-", index)
 		c.servers = append(c.servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, PeerURL: "http://" + name, State: cluster.StateServing})
@@ -82,13 +83,12 @@ func newTestCluster(t testing.TB, serverCount int) *testCluster {
 // startServer gives a server an empty store.
 func (c *testCluster) startServer(t testing.TB, index int) {
 	c.update(func() {
-		server, mux := &c.servers[index], http.NewServeMux()
+		server := &c.servers[index]
 		server.StartRevision++
 		c.stores[index] = NewStore(Options{
-			Membership: testMembership{c, server.ID}, PeerClient: &http.Client{Transport: c}, GetLiveState: c.getLiveState, MaxBytes: 3 * testFileSize,
+			Membership: testMembership{c, server.ID}, Calls: c, GetLiveState: c.getLiveState, MaxBytes: 3 * testFileSize,
 		})
-		c.stores[index].RegisterPeerRoutes(mux)
-		c.handlers[server.Name] = mux
+		c.handlers[server.Name] = c.stores[index].listProcedures()
 		go c.stores[index].Run(t.Context())
 	})
 }
@@ -202,18 +202,17 @@ func TestHoldersAreEvenAndInDifferentZones(t *testing.T) {
 	}
 }
 
-// BenchmarkWrite reports the CPU time of all servers for one picture with two remote holders, over HTTP/2 with TLS.
+// BenchmarkWrite reports the CPU time of all servers for one picture with two remote holders, with TLS.
 func BenchmarkWrite(b *testing.B) {
 	c := newTestCluster(b, 2)
 	var client *http.Client
 	for index, server := range c.servers {
 		listener := httptest.NewUnstartedServer(c.handlers[server.Name])
-		listener.EnableHTTP2 = true
 		listener.StartTLS()
 		defer listener.Close()
 		c.update(func() { c.servers[index].PeerURL, client = listener.URL, listener.Client() })
 	}
-	sender, picture, start := NewStore(Options{Membership: testMembership{testCluster: c}, PeerClient: client}), newPicture(1, 0), testenv.GetCPUTime(b)
+	sender, picture, start := NewStore(Options{Membership: testMembership{testCluster: c}, Calls: peer.NewStreamClient(client)}), newPicture(1, 0), testenv.GetCPUTime(b)
 	for b.Loop() {
 		picture.Sequence++
 		require.NoError(b, sender.Write(b.Context(), picture))

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -128,6 +129,8 @@ func Bytes[T ~string | ~[]byte](c *Codec, value *T) {
 	length := codeLength(c, len(*value))
 	if !c.decoding {
 		c.data = append(c.data, *value...)
+	} else if slice, isSlice := any(value).(*[]byte); isSlice && length > 0 { // The conversion below would copy it twice.
+		*slice, c.data = slices.Clone(c.data[:length]), c.data[length:]
 	} else if length > 0 {
 		*value, c.data = T(string(c.data[:length])), c.data[length:]
 	}
