@@ -141,11 +141,16 @@ workers: [{name: runners, count: 8}]
 	})
 }
 
+type segmentKey struct {
+	channelName string
+	sequence    int64
+}
+
 // shedObservation is what the owner decided for one segment.
 type shedObservation struct {
-	savedAt                     time.Time
-	highestKept, lowestShed     float64 // Pixel rates above the lowest rendition; 0 if there is none.
-	channelName, lowestShedName string
+	savedAt                 time.Time
+	highestKept, lowestShed float64 // Pixel rates above the lowest rendition; 0 if there is none.
+	lowestShedName          string
 }
 
 func TestOneCutLineShedsMixedLaddersByPixelRate(t *testing.T) {
@@ -157,13 +162,13 @@ func TestOneCutLineShedsMixedLaddersByPixelRate(t *testing.T) {
 		"sparse":  {defaultLadder[0], rendition1080p},
 		"lowest":  {rendition144p},
 	}
-	// The workers cover the whole demand at first, and then about a half and a fortieth of it.
+	// In default ladders, the demand is 11.5, without 1080p60 it is 5, and without 720p60 too it is 1.3. The workers cover 8.1, then 3.1, then 0.6.
 	const scenario = `
 duration: 130s
-load: 0.04
+load: 0.123
 channels: [{name: streams, count: 1}]
-workers: [{name: first, count: 26}, {name: second, count: 13}, {name: third, count: 1}]
-events: [{at: 32s, action: kill, target: first}, {at: 72s, action: kill, target: second}]
+workers: [{name: first, count: 8}, {name: second, count: 4}, {name: third, count: 1}]
+events: [{at: 45s, action: kill, target: first}, {at: 80s, action: kill, target: second}]
 `
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		r := c.StartLoad(Load{Scenario: scenario})
@@ -179,25 +184,25 @@ events: [{at: 32s, action: kill, target: first}, {at: 72s, action: kill, target:
 			}
 		}
 		slices.Sort(names)
-		savedAt, observations := map[string]time.Time{}, map[string]shedObservation{}
+		savedAt, observations := map[segmentKey]time.Time{}, map[segmentKey]shedObservation{}
 		for index := 0; time.Until(r.EndTime) > 10*time.Second; index++ {
 			for _, name := range names {
 				due := time.Now().Add(4 * time.Second / time.Duration(len(names)))
 				require.Equal(t, http.StatusCreated, upload1440p(c, name, streamKeys[name], "a", index))
-				savedAt[fmt.Sprint(name, "/", index)] = time.Now()
+				savedAt[segmentKey{name, int64(index)}] = time.Now()
 				detail, err := c.Admin.GetChannel(t.Context(), name)
 				require.NoError(t, err)
 				for _, segment := range detail.Segments[:max(0, len(detail.Segments)-2)] {
-					key := fmt.Sprint(name, "/", segment.Sequence)
-					observation := shedObservation{savedAt: savedAt[key], channelName: name}
+					key := segmentKey{name, segment.Sequence}
+					observation := shedObservation{savedAt: savedAt[key]}
 					for rendition, entry := range segment.Renditions {
 						require.Equal(t, ladderOf[name][rendition].Name, entry.Name)
 						switch rate := ladderOf[name][rendition].GetPixelRate(); {
 						case entry.Reason == "shed" && observation.lowestShed == 0:
-							require.Positive(t, rendition, "the lowest rendition of %s is shed", key)
+							require.Positive(t, rendition, "the lowest rendition of %v is shed", key)
 							observation.lowestShed, observation.lowestShedName = rate, entry.Name
 						case entry.Reason != "shed" && rendition > 0:
-							require.Zero(t, observation.lowestShed, "%s has a job above a shed rendition", key)
+							require.Zero(t, observation.lowestShed, "%v has a job above a shed rendition", key)
 							observation.highestKept = rate
 						}
 					}
@@ -210,22 +215,21 @@ events: [{at: 32s, action: kill, target: first}, {at: 72s, action: kill, target:
 	})
 }
 
-// requireShedOrder compares the segments of different channels whose saves are enclosed by two equal decisions of
-// one of them. The line cannot have passed that channel's rendition in between, unless it has returned within 4 s.
-func requireShedOrder(t *testing.T, observations map[string]shedObservation) {
+// requireShedOrder finds three consecutive segments of a channel with the same lowest shed rendition. No segment that is
+// saved in between may keep a rendition of a higher pixel rate, except in the 2 s at each end, in which channels may differ.
+func requireShedOrder(t *testing.T, observations map[segmentKey]shedObservation) {
+	const changeAllowance = 2 * time.Second
 	shedNames, comparisonCount := map[string]bool{}, 0
-	for _, before := range observations {
-		for _, after := range observations {
-			interval := after.savedAt.Sub(before.savedAt)
-			if after.channelName != before.channelName || interval <= 0 || interval > 5*time.Second || before.lowestShed == 0 || after.lowestShed != before.lowestShed {
-				continue
-			}
-			shedNames[before.lowestShedName] = true
-			for key, other := range observations {
-				if other.savedAt.After(before.savedAt) && other.savedAt.Before(after.savedAt) {
-					comparisonCount++
-					require.LessOrEqual(t, other.highestKept, before.lowestShed, "%s keeps a higher rendition while %s lacks %s", key, before.channelName, before.lowestShedName)
-				}
+	for key, first := range observations {
+		second, third := observations[segmentKey{key.channelName, key.sequence + 1}], observations[segmentKey{key.channelName, key.sequence + 2}]
+		if first.lowestShed == 0 || second.lowestShed != first.lowestShed || third.lowestShed != first.lowestShed {
+			continue
+		}
+		shedNames[first.lowestShedName] = true
+		for otherKey, other := range observations {
+			if other.savedAt.Sub(first.savedAt) > changeAllowance && third.savedAt.Sub(other.savedAt) > changeAllowance {
+				comparisonCount++
+				require.LessOrEqual(t, other.highestKept, first.lowestShed, "%v keeps a higher rendition while %v lacks %s", otherKey, key, first.lowestShedName)
 			}
 		}
 	}
