@@ -38,8 +38,9 @@ type openSegment struct {
 type partRecord struct {
 	// first is set if the record opens the segment, and then replaces the other fields.
 	first                 *sourceRecord
-	object                object.Ref // Of the whole segment so far, as are frameCount and videoSize.
+	object                object.Ref // Of the whole segment so far, as are frameCount, videoSize and keyframes.
 	frameCount, videoSize int
+	keyframes             media.Keyframes
 	addedParts            []media.Part
 }
 
@@ -48,6 +49,7 @@ func (p *partRecord) codeFields(codec *wire.Codec) {
 		p.object.CodeFields(codec)
 		wire.Int(codec, &p.frameCount)
 		wire.Int(codec, &p.videoSize)
+		p.keyframes.CodeFields(codec)
 		wire.Slice(codec, &p.addedParts, (*media.Part).CodeFields)
 	}
 }
@@ -142,7 +144,10 @@ func (c *Channel) newPartRecord(source *sourceRecord, selectJobs SelectFunc) Rec
 	if c.open == nil && source.variants != nil {
 		c.selectOutputs(source, c.GetLadder(), selectJobs)
 	} else if c.open != nil {
-		part = &partRecord{object: source.Object, frameCount: source.Info.FrameCount, videoSize: source.Info.VideoSize, addedParts: source.Parts[len(c.open.Parts):]}
+		part = &partRecord{
+			object: source.Object, frameCount: source.Info.FrameCount, videoSize: source.Info.VideoSize,
+			keyframes: source.Info.Keyframes, addedParts: source.Parts[len(c.open.Parts):],
+		}
 	}
 	return Record{Kind: KindPart, Channel: c.id, Sequence: c.GetNextSequence(), part: part}
 }
@@ -157,7 +162,7 @@ func (c *Channel) applyPart(record *Record, commit Commit) error {
 		c.applyVariants(&opened.sourceRecord, commit)
 		c.open = opened
 	} else {
-		c.open.Object, c.open.Parts = part.object, slices.Concat(c.open.Parts, part.addedParts)
+		c.open.Object, c.open.Parts, c.open.Info.Keyframes = part.object, slices.Concat(c.open.Parts, part.addedParts), part.keyframes
 		c.open.Info.Duration, c.open.Info.FrameCount, c.open.Info.VideoSize = media.SumParts(c.open.Parts).Duration, part.frameCount, part.videoSize
 		c.applyVariants(&c.open.sourceRecord, commit)
 	}
