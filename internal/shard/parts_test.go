@@ -46,6 +46,7 @@ func TestSuccessorResumesTheFeedOfAnOpenSegment(t *testing.T) {
 		}
 		saveParts(0, 8)
 		deliverParts(<-feeds)
+		time.Sleep(time.Second)
 		saveParts(1, 2)
 		require.Len(t, (<-feeds).Parts, 2)
 		failedIndex := c.findOwner()

@@ -105,10 +105,15 @@ func (c *Channel) newSourceRecord(record *sourceRecord, ladder media.Ladder, now
 func (c *Channel) selectOutputs(record *sourceRecord, ladder media.Ladder, selectJobs SelectFunc) {
 	if outputs := c.fitLadder(ladder, &record.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs, record.variants != nil)
-		previous := c.findSegment(c.GetNextSequence() - 1)
-		if selection.Obstacle == job.ObstacleOldWorkers || selection.Obstacle == job.ObstacleSlowWorkers && (c.hasEndTag() || previous == nil || previous.variants == nil) {
-			record.obstacle = selection.Obstacle
-			record.variants = nil
+		earlier := c.findNewestVariants()
+		switch isContinued := earlier != nil && !c.hasEndTag(); {
+		case selection.Obstacle == job.ObstacleOldWorkers, selection.Obstacle == job.ObstacleSlowWorkers && !isContinued:
+			record.obstacle, record.variants = selection.Obstacle, nil
+		case record.variants == nil:
+		case isContinued:
+			record.variants.extension = earlier.extension
+		default:
+			record.variants.extension = selection.PartExtension
 		}
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		c.extendTiming(record, selection.Extension)

@@ -139,8 +139,27 @@ func (p PartPlaylist) HasParts() bool {
 	return p.findSource(sequence) != nil || newest != nil && !newest.Info.EndsInGOP && p.findSourceRecord(sequence) == nil
 }
 
-func (c *Channel) hasVariantParts() bool {
-	return c.open != nil && c.open.variants != nil || slices.ContainsFunc(c.segments, func(s *segment) bool { return s.variants != nil })
+func (c *Channel) hasVariantParts() bool { return c.findNewestVariants() != nil }
+
+// findNewestVariants returns the state of the newest segment whose renditions have parts, or nil.
+func (c *Channel) findNewestVariants() *variantParts {
+	if c.open != nil && c.open.variants != nil {
+		return c.open.variants
+	}
+	for _, s := range slices.Backward(c.segments) {
+		if s.variants != nil {
+			return s.variants
+		}
+	}
+	return nil
+}
+
+// GetHoldBack returns the playlist's PART-HOLD-BACK.
+func (p PartPlaylist) GetHoldBack() time.Duration {
+	if variants := p.findNewestVariants(); variants != nil && p.IsVariant {
+		return PartHoldBack + variants.extension
+	}
+	return PartHoldBack
 }
 
 // FindFirstPartSequence returns the first of the segments whose parts a playlist with HasParts lists.

@@ -17,11 +17,18 @@ import (
 // pictures refer to that one. So a gap lasts to the end of the GOP, unless a new attempt resumes with an IDR picture.
 // The segment's entries are committed with its last part, and consist of the same bytes.
 
+// minPartDelay is what the lookahead delays all parts by but a segment's last. A viewer who joins at an earlier one has less buffer.
+const minPartDelay = 500 * time.Millisecond
+
 // variantParts is the state of a segment whose renditions have parts.
 type variantParts struct {
 	renditions []renditionParts // By ladder index.
+	// extension is job.Selection.PartExtension. The segments of a window have the same, since players read the hold-back once.
+	extension time.Duration
 	// deadlines has one element for each saved part of the source. It is not stored.
 	deadlines []time.Duration
+	// newestDueAt is the earliest listing of the newest part. It is not stored.
+	newestDueAt time.Duration
 }
 
 type renditionParts struct {
@@ -69,6 +76,7 @@ func codePartDecisions(decisions *[]partDecision, codec *wire.Codec) {
 }
 
 func (v *variantParts) codeFields(codec *wire.Codec) {
+	wire.Int(codec, &v.extension)
 	wire.Slice(codec, &v.renditions, func(r *renditionParts, codec *wire.Codec) {
 		wire.Slice(codec, &r.suppliers, codeInt)
 		wire.Slice(codec, &r.runs, codeRun)
@@ -81,6 +89,7 @@ func (v *variantParts) getCount() int { return len(v.renditions[0].suppliers) }
 // addDeadlines dates the source's new parts. Parts that were saved together are due at 4/3 of real time, so that a
 // worker can encode them in turn.
 func (v *variantParts) addDeadlines(parts []media.Part, savedAt time.Duration) {
+	savedAt += v.extension
 	if count := len(v.deadlines); count > 0 { // The encoders can now finish the part that was the newest.
 		held := &v.deadlines[count-1]
 		*held = min(max(*held, savedAt+job.LookaheadTimeout), *held+job.MaxSourceStall)
@@ -204,6 +213,9 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 	}
 	draft := *source.variants
 	for index := draft.getCount(); index < len(source.Parts); index++ {
+		if index == len(source.Parts)-1 && source.selectedCount > 0 && !c.hasReached(draft.newestDueAt, now) {
+			return records
+		}
 		decisions := draft.decideNextPart(source, func(rendition int) bool {
 			deadline := c.getPartDeadline(source, sequence, index)
 			if rendition == 0 && !c.isLowestInGap(sequence, &draft) {

@@ -79,6 +79,8 @@ func TestVariantsAdvanceTogetherAtTheLastResultOrTheDeadline(t *testing.T) {
 		require.NoError(t, o.offerParts(0, rendition, 0, 8))
 	}
 	o.advance(commitInterval)
+	o.requireVariantsAt(PartPosition{Index: 7})
+	o.advance(minPartDelay - 3*commitInterval)
 	o.requireVariantsAt(PartPosition{Sequence: 1})
 	require.Equal(t, "ok ok shed>360p30 shed>360p30", o.summarize(0))
 	require.Equal(t, "shed r1@0[0:8]", o.describeEntry(0, 3))
@@ -135,7 +137,7 @@ func TestPartGoesToTheFirstAttemptThatOffersIt(t *testing.T) {
 	require.Equal(t, job.NewPartMask(1, 5), o.ListTakenParts(0)[0], "the last attempt keeps the parts before the first one's")
 	require.NoError(t, o.offerParts(0, 0, 3, 8))
 	require.NoError(t, o.offerParts(0, 0, 0, 1))
-	o.advance(commitInterval)
+	o.advance(minPartDelay)
 	require.Equal(t, "r0@0[0:1] r0@1[0:2] r0@3[0:5]", o.describeEntry(0, 0))
 }
 
@@ -146,7 +148,6 @@ func TestObstacleGivesASegmentWholeJobs(t *testing.T) {
 		{selected: job.NoObstacle, expected: job.NoObstacle},
 		{selected: job.ObstacleSlowWorkers, expected: job.NoObstacle}, // Its viewers have only the buffer for parts.
 		{selected: job.ObstacleOldWorkers, expected: job.ObstacleOldWorkers},
-		{selected: job.ObstacleSlowWorkers, expected: job.ObstacleSlowWorkers},
 	} {
 		if o.obstacle = step.selected; index > 0 {
 			o.save(o.newPartSource("a", int64(index), 1), 4)
@@ -156,6 +157,21 @@ func TestObstacleGivesASegmentWholeJobs(t *testing.T) {
 		require.Equal(t, step.expected, receipt.Obstacle, "segment %d", index)
 		_, hasFeed := o.GetFeed(int64(index))
 		require.Equal(t, []bool{step.expected == job.NoObstacle, step.expected != job.NoObstacle}, []bool{hasFeed, len(o.GetJobs(int64(index))) > 0})
+		o.advance(media.TargetDuration)
+	}
+}
+
+func TestWindowKeepsThePartExtensionOfItsFirstSegment(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	for index, extension := range []time.Duration{time.Second, 0} {
+		_, records, err := o.ProposeSource(o.newPartSource("a", int64(index), 8), o.now, func([]media.Output, bool) job.Selection {
+			return job.Selection{Count: 1, PartExtension: extension}
+		})
+		require.NoError(t, err)
+		o.commit(records)
+		feed, _ := o.GetFeed(int64(index))
+		require.Equal(t, o.now+job.PartResultTimeout+time.Second, feed.Deadlines[0])
+		require.Equal(t, PartHoldBack+time.Second, o.follower.GetPartPlaylist(0, o.windowID).GetHoldBack())
 		o.advance(media.TargetDuration)
 	}
 }

@@ -178,9 +178,10 @@ func (c *Channel) applyVariants(next *sourceRecord, commit Commit) {
 	case c.open != nil:
 		next.variants = c.open.variants
 	default:
-		next.variants = &variantParts{renditions: make([]renditionParts, len(c.GetLadder()))}
+		next.variants = &variantParts{extension: next.variants.extension, renditions: make([]renditionParts, len(c.GetLadder()))}
 	}
 	next.variants.addDeadlines(next.Parts, commit.ConfirmedAt)
+	next.variants.newestDueAt = commit.ConfirmedAt + minPartDelay
 }
 
 // IsSealing reports whether ProposeSeal must precede the next Propose.

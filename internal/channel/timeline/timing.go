@@ -145,8 +145,9 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 	}
 	for sequence := c.firstSequence; sequence <= c.GetNextSequence(); sequence++ {
 		if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
-			source.variants.deadlines = slices.Repeat([]time.Duration{savedAt}, source.variants.getCount())
+			source.variants.deadlines = slices.Repeat([]time.Duration{savedAt + source.variants.extension}, source.variants.getCount())
 			source.variants.addDeadlines(source.Parts, savedAt)
+			source.variants.newestDueAt = 0
 		}
 	}
 	return jobs

@@ -7,14 +7,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-var partHeader = mediaHeader + fmt.Sprintf("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n",
-	timeline.PartHoldBack.Seconds(), media.PartTargetDuration.Seconds())
+var partInformation = fmt.Sprintf("\n#EXT-X-PART-INF:PART-TARGET=%.3f\n", media.PartTargetDuration.Seconds())
 
 // RenderParts returns a playlist for which HasParts holds, in timeline.ViewGaps or timeline.ViewFilled.
 func RenderParts(p timeline.PartPlaylist, view timeline.View) []byte {
 	position, firstPartSequence := p.GetPosition(), p.FindFirstPartSequence()
 	text := make([]byte, 0, 768+(position.NextSequence-position.FirstSequence)*168+(position.NextSequence-firstPartSequence+1)*512)
-	text = appendSequenceTags(append(text, partHeader...), p.Channel, position)
+	text = appendDuration(append(append(text, mediaHeader...), "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK="...), p.GetHoldBack())
+	text = appendSequenceTags(append(text, partInformation...), p.Channel, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
 		entry := p.GetListedEntry(sequence, p.Rendition)
 		if text = appendEntryTags(text, &entry); sequence >= firstPartSequence {

@@ -43,6 +43,7 @@ type Feed struct {
 	// Deadlines holds, for each part, the instant on the owner's monotonic clock from which a missing result is a gap.
 	// That of the newest part of an incomplete segment may still move, by up to MaxSourceStall.
 	Deadlines []time.Duration
+	Extension time.Duration // Selection.PartExtension, which Deadlines includes.
 }
 
 // Precedes reports whether f is an earlier state of the segment than other.

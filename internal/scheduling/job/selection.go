@@ -9,6 +9,9 @@ import (
 // MaxExtension keeps the watch page within 12 s of the broadcaster.
 const MaxExtension = time.Second
 
+// MaxPartExtension lets workers at half of real time take a GOP of 2 s each.
+const MaxPartExtension = 2 * time.Second
+
 // Selection is the cut line's decision about one source segment. It is committed with the source, so
 // that every later owner creates the same jobs.
 type Selection struct {
@@ -20,6 +23,8 @@ type Selection struct {
 	IsProtected bool
 	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.
 	Extension time.Duration
+	// PartExtension is the same for a part, 0 to MaxPartExtension. It applies only to the first segment of a window that has parts.
+	PartExtension time.Duration
 	// Obstacle says why the workers cannot deliver the segment's renditions as parts.
 	Obstacle StreamObstacle
 }
@@ -32,7 +37,7 @@ const (
 	NoObstacle StreamObstacle = iota
 	// ObstacleOldWorkers says that most workers have a release without streams.
 	ObstacleOldWorkers
-	// ObstacleSlowWorkers says that the highest rendition would miss its parts. It does not apply to a segment that follows one
-	// whose renditions have parts: the longer delay would stall all viewers, and the lower renditions are in time.
+	// ObstacleSlowWorkers says that the highest rendition would miss its parts. It does not apply to a window that
+	// has renditions with parts: the longer delay would stall all viewers, and the lower renditions are in time.
 	ObstacleSlowWorkers
 )

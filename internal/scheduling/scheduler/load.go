@@ -108,7 +108,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		case w.isLeaving:
 			leavingCapacity += w.getBusyCapacity() * efficiency
 		case w.isUsable(s.now):
-			total.addWorker(s.now, w, efficiency)
+			total.addWorker(s, w, efficiency)
 			if speed := w.getSlotSpeed(); speed > 0 {
 				measuredSpeeds, measuredSlotCount = measuredSpeeds+speed*float64(w.getUsableSlots()), measuredSlotCount+float64(w.getUsableSlots())
 			}
@@ -167,7 +167,7 @@ func (s *Scheduler) GetPools() []PoolStatus {
 			if byName[w.pool.name] == nil {
 				byName[w.pool.name] = &poolTotals{PoolStatus: PoolStatus{Name: w.pool.name}}
 			}
-			byName[w.pool.name].addWorker(s.now, w, efficiency)
+			byName[w.pool.name].addWorker(s, w, efficiency)
 		}
 	}
 	pools := make([]PoolStatus, 0, len(byName))
@@ -177,12 +177,12 @@ func (s *Scheduler) GetPools() []PoolStatus {
 	return pools
 }
 
-func (p *poolTotals) addWorker(now time.Duration, w *worker, efficiency float64) {
+func (p *poolTotals) addWorker(s *Scheduler, w *worker, efficiency float64) {
 	p.WorkerCount++
 	p.SlotCount += w.slots
 	if w.liveness == responsive { // After a mass loss, this moves the cut line before the leases expire.
 		capacity := w.getCapacity()
-		if now < w.underusedUntil {
+		if s.now < w.underusedUntil {
 			capacity = w.getBusyCapacity()
 		}
 		p.Capacity += capacity * efficiency
@@ -192,6 +192,6 @@ func (p *poolTotals) addWorker(now time.Duration, w *worker, efficiency float64)
 			p.busySlots += float64(a.threads) * a.share
 		}
 	}
-	p.busySlots += countBlockedSlots(w.getUsableSlots(), w.streamLoad)
+	p.busySlots += s.countBlockedSlots(w, w.streamLoad)
 	p.BusySlotCount = int(math.Round(p.busySlots))
 }

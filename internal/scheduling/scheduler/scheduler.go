@@ -106,8 +106,9 @@ type Scheduler struct {
 	feedQueue     []*feed // Has all with a pending job.
 	streams       map[job.StreamID]*stream
 	lastStreamID  job.StreamID
-	streamCursor  int  // In workers.
-	hasOldWorkers bool // As in StreamSupply.
+	streamCursor  int     // In workers.
+	streamShare   float64 // The recent share of streams in the busy slots.
+	hasOldWorkers bool    // As in StreamSupply.
 
 	model      costModel
 	transfers  []transfer
@@ -185,6 +186,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.losses.recordSweep()
 	s.reviewCongestion()
 	s.reviewSuspensions()
+	s.measureStreamShare()
 	s.reviewFeeds()
 	s.matchFeeds()
 	s.planQueue()
@@ -207,7 +209,7 @@ func (s *Scheduler) reviewWorkers() {
 				if s.isVerySlow(w) && w.freeSlotCount > 0 && s.now-max(w.lastAssignedAt, w.meter.endedAt) > s.leaseDuration && s.hasBacklog() {
 					w.underusedUntil = s.now + staleAge
 				}
-				freeCapacity += speed * w.getBundleShare() * float64(max(0, w.freeSlotCount))
+				freeCapacity += speed * min(float64(max(0, w.freeSlotCount)), float64(w.getUsableSlots())-s.countBlockedSlots(w, w.streamLoad))
 			}
 		}
 		if w.indexElement != nil && w.isSlow != (s.getSpeed(w) < s.slowSpeed) {

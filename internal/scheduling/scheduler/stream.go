@@ -165,10 +165,16 @@ func (s *Scheduler) reviewStream(st *stream) {
 		s.loseStream(st)
 	case !f.IsComplete && s.now-f.fedAt > job.MaxSourceStall && st.EndIndex > len(f.Parts):
 		s.shortenStream(st, len(f.Parts)) // The encoder then releases the newest part.
-	case !st.isLate && st.needed.Contains(0) && s.tuning.Hedging && !s.isCongested() && s.now >= f.getCutoff(st.nextIndex, 0)-streamHedgeTime:
+	case st.needed.Contains(0) && s.now >= f.getCutoff(st.nextIndex, 0)-streamHedgeTime && s.mayHedge(st):
 		st.isLate = true
 		s.updateFeed(f)
 	}
+}
+
+// mayHedge allows one hedge at a time, and none for a stream that has just started or delivered: it is catching up.
+func (s *Scheduler) mayHedge(st *stream) bool {
+	return s.tuning.Hedging && !s.isCongested() && s.now-st.deliveredAt > st.partTime+streamHedgeTime &&
+		!slices.ContainsFunc(st.feed.streams, func(other *stream) bool { return other.isLate })
 }
 
 // shortenStream lowers a stream's EndIndex to an index above its next part.

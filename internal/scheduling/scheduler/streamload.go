@@ -3,6 +3,9 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 // A stream keeps its worker for a whole segment, but mostly waits for parts. Its load is the slots that it uses on average.
@@ -11,6 +14,9 @@ import (
 
 // maxSteadyBacklog is the number of saved parts that a stream in real time has not delivered.
 const maxSteadyBacklog = 2
+
+// lateSharing is the least factor by which a stream without any result may have been slowed by something else than its worker's speed.
+const lateSharing = 1.5
 
 // divideSlots returns the slots that streams with the given load leave to bundles, and the share of a core that each has.
 func divideSlots(slotCount int, streamLoad float64) (bundleSlots int, share float64) {
@@ -24,10 +30,30 @@ func divideSlots(slotCount int, streamLoad float64) (bundleSlots int, share floa
 	return bundleSlots, min(1, rest/float64(bundleSlots))
 }
 
-// countBlockedSlots returns the slots that streams with the given load use or strand.
-func countBlockedSlots(slotCount int, streamLoad float64) float64 {
+// countBlockedSlots returns the slots that streams with the given load use or strand. The more of the pool's work
+// consists of streams, the fewer bundles there are for the rest of a shared core.
+func (s *Scheduler) countBlockedSlots(w *worker, streamLoad float64) float64 {
+	if streamLoad == 0 {
+		return 0
+	}
+	slotCount := w.getUsableSlots()
 	bundleSlots, share := divideSlots(slotCount, streamLoad)
-	return float64(slotCount) - float64(bundleSlots)*share
+	blocked := float64(slotCount) - float64(bundleSlots)*share
+	return blocked + s.streamShare*s.streamShare*(math.Ceil(blocked)-blocked)
+}
+
+// measureStreamShare is called by each sweep.
+func (s *Scheduler) measureStreamShare() {
+	const rate = float64(sweepInterval) / float64(media.TargetDuration)
+	if len(s.streams) == 0 {
+		s.streamShare -= rate * s.streamShare
+		return
+	}
+	var streamSlots, bundleSlots float64
+	for _, w := range s.workers {
+		streamSlots, bundleSlots = streamSlots+w.streamLoad, bundleSlots+float64(min(len(w.attempts), w.slots))
+	}
+	s.streamShare += rate * (streamSlots/max(streamSlots+bundleSlots, 0.01) - s.streamShare)
 }
 
 func (w *worker) getBundleSlots() int {
@@ -119,19 +145,21 @@ func (s *Scheduler) recordStreamSuccess(st *stream) {
 	w.meter.provenSlotCount = max(w.meter.provenSlotCount, occupiedCount, st.Threads)
 	if st.feed.lostCount == 0 && w.streamLoad > 0 {
 		s.model.usefulWork += s.estimateDemand(st.feed, st.Renditions) * st.deliveredDuration.Seconds()
-		s.model.spentWork += slotWork * max(1, countBlockedSlots(w.getUsableSlots(), w.streamLoad)/w.streamLoad)
+		s.model.spentWork += slotWork * max(1, s.countBlockedSlots(w, w.streamLoad)/w.streamLoad)
 	}
 	s.raiseSlotLimit(w, occupiedCount)
 	s.learnSlotSpeed(w)
 }
 
-// recordLateStream is recordLateAttempt for a stream.
+// recordLateStream is recordLateAttempt for a stream. Without a delivered part, only the time that has passed bounds the speed.
 func (s *Scheduler) recordLateStream(st *stream) {
-	const lateSpeedShare = 0.8
-	if w := st.worker; w.liveness == responsive && !s.isCongested() && s.recordWorkerFailure(w, st.startedAt) {
-		if st.deliveredDuration > 0 {
-			s.recordStreamSpeed(st)
-		}
-		s.recordSpeed(w, lateSpeedShare*s.getSpeed(w), speedWindow)
+	w := st.worker
+	if w.liveness != responsive || s.isCongested() || !s.recordWorkerFailure(w, st.startedAt) {
+		return
 	}
+	if st.deliveredDuration == 0 {
+		st.deliveredDuration, st.busyTime = st.feed.getPartDuration(), min(s.now-st.startedAt, job.PartResultTimeout)
+		st.maxSharing = max(st.maxSharing, w.getSharing(), lateSharing)
+	}
+	s.recordStreamSpeed(st)
 }

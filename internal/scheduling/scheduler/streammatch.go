@@ -17,8 +17,8 @@ const (
 	cutSeconds = 0.25
 	// slowdownCost is that of sharing a core with other work, which was sized without the stream.
 	slowdownCost = 0.1
-	// overloadCost is that of each slot which the worker's streams then lack.
-	overloadCost = 2
+	// overloadCost is that of each slot which the worker's streams then lack. Only the lowest rendition may exceed maxOverload.
+	overloadCost, maxOverload = 2, 0.1
 	// speedCost is that of a worker of typical speed. It leaves the fast ones to the streams that no other keeps up with.
 	speedCost = 0.3
 	// idleStrandedShare is what a stranded rest of a core counts for while many slots are idle.
@@ -181,14 +181,14 @@ func (s *Scheduler) planStream(f *feed, run job.Stream, w *worker) (best streamP
 	omittedCost := omissionCost + s.estimateStreamWork(f, 0)/s.estimateStreamWork(f, run.Renditions)
 	for all := run.Renditions; run.Renditions != 0; run.Renditions &^= job.NewRenditionSet(run.Renditions.GetLast()) {
 		planned := s.planRenditions(f, run, w, 0)
-		if planned.worker != nil && run.Renditions != all { // The rest is better off without the small renditions.
-			planned.cost += omittedCost * (1 + float64((all&^run.Renditions).Count()-1)/2)
-		}
+		// The highest rendition takes long anyway, so leaving out a second one shortens no viewer's wait.
+		omittedCount := float64((all &^ run.Renditions).Count())
+		planned.cost += omittedCost * omittedCount * omittedCount
 		best = selectPlan(best, planned)
 	}
 	if best.worker != nil {
-		slotCount, otherLoad := w.getUsableSlots(), s.sumOtherLoads(w, f)
-		stranded := countBlockedSlots(slotCount, otherLoad+best.load) - countBlockedSlots(slotCount, otherLoad) - best.load
+		otherLoad := s.sumOtherLoads(w, f)
+		stranded := s.countBlockedSlots(w, otherLoad+best.load) - s.countBlockedSlots(w, otherLoad) - best.load
 		if s.hasIdleSlots {
 			stranded *= idleStrandedShare
 		}
@@ -246,6 +246,9 @@ func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance
 		timing.partTime = toDuration(streamWorkMargin * work * f.getPartDuration().Seconds() / (speed * speedups[run.Threads] * share))
 		timing.partTime = max(timing.partTime, timing.transferTime)
 		planned := streamPlan{Stream: run, worker: w, partTime: timing.partTime, load: min(threads, work/speed*threads/speedups[run.Threads])}
+		if planned.load > freeSlots+maxOverload && run.Renditions != job.LowestRendition {
+			break
+		}
 		if planned.EndIndex, planned.cost = timing.selectEnd(run); planned.EndIndex == run.FirstIndex {
 			continue
 		}
@@ -281,14 +284,14 @@ func (t *streamTiming) selectEnd(run job.Stream) (endIndex int, leastCost float6
 	endIndex, leastCost = run.FirstIndex, math.Inf(1)
 	var deadline, maxDelay time.Duration
 	for index, lastIndex := run.FirstIndex, min(run.EndIndex, expectedCount)-1; index <= lastIndex; index++ {
-		if deadline = max(deadline+duration*3/4, getSaveTime(index)+job.PartResultTimeout); index < len(f.Parts) {
+		if deadline = max(deadline+duration*3/4, getSaveTime(index)+job.PartResultTimeout+f.Extension); index < len(f.Parts) {
 			deadline = f.Deadlines[index]
 		}
 		end = max(end, getSaveTime(index)) + t.partTime
 		if end+2*t.transferTime > deadline+t.tolerance {
 			break
 		}
-		cost, cutIndex := streamDelayCost*max(maxDelay, end-getSaveTime(index)).Seconds(), run.EndIndex
+		cost, cutIndex := streamDelayCost*max(0, max(maxDelay, end-getSaveTime(index))-f.Extension).Seconds(), run.EndIndex
 		if index < lastIndex {
 			cutIndex = index + 1
 			cost += (cutSeconds + t.decodeShare*f.estimatePreroll(cutIndex)) / (duration.Seconds() * float64(cutIndex-run.FirstIndex))

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
@@ -32,23 +34,23 @@ func (s *Scheduler) measureStreamSupply() StreamSupply {
 	return StreamSupply{HasOldWorkers: s.hasOldWorkers, Speed: speeds / max(measuredCount, 1)}
 }
 
-// FindStreamObstacle returns why the workers cannot deliver outputs part by part. A slow worker encodes single parts,
-// so the test is the highest output's last part of a usual GOP, whose earlier parts it must decode first.
-func (l *Load) FindStreamObstacle(info *media.SegmentInfo, outputs []media.Output) job.StreamObstacle {
-	const partSeconds, prerollSeconds = 0.5, 1.5
+// ComputePartExtension returns the extra time with which an average worker delivers the parts of the highest output for a
+// usual GOP, or why the workers cannot stream. Shorter streams would decode most frames several times.
+func (l *Load) ComputePartExtension(info *media.SegmentInfo, outputs []media.Output) (time.Duration, job.StreamObstacle) {
+	const partDuration, gopPartCount = 500 * time.Millisecond, 4
 	if l.Streams.HasOldWorkers {
-		return job.ObstacleOldWorkers
+		return 0, job.ObstacleOldWorkers
 	} else if l.Streams.Speed == 0 || len(outputs) == 0 {
-		return job.NoObstacle
+		return 0, job.NoObstacle
 	}
-	var decode, encode usage
-	decode.addSlice(info, wholeSegment)
-	encode.addOutput(outputs[len(outputs)-1], media.FrameRange{End: info.FrameCount})
-	getLoad := func(u *usage) float64 { return l.Costs.computeWork(u) / info.Duration.Seconds() / l.Streams.Speed }
-	// The preroll starts one part early.
-	seconds := streamWorkMargin*partSeconds*(getLoad(&decode)+getLoad(&encode)) + max(0, prerollSeconds*getLoad(&decode)-partSeconds)
-	if toDuration(seconds) > job.PartResultTimeout-2*maxStreamTransferTime {
-		return job.ObstacleSlowWorkers
+	var u usage
+	u.addSlice(info, wholeSegment)
+	u.addOutput(outputs[len(outputs)-1], media.FrameRange{End: info.FrameCount})
+	partTime := toDuration(streamWorkMargin * l.Costs.computeWork(&u) / l.Streams.Speed * partDuration.Seconds() / info.Duration.Seconds())
+	lastDelay := gopPartCount*partTime - (gopPartCount-1)*partDuration + 3*maxStreamTransferTime
+	extension := max(0, lastDelay-job.PartResultTimeout+partDuration/2).Round(partDuration)
+	if extension > job.MaxPartExtension {
+		return 0, job.ObstacleSlowWorkers
 	}
-	return job.NoObstacle
+	return extension, job.NoObstacle
 }

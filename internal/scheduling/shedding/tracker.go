@@ -110,7 +110,8 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder
 	c.info, c.outputs, c.pixelRates = info, append(c.outputs[:0], outputs...), ListPixelRates(ladder)[:len(outputs)]
 	c.slowWork = t.estimateSlowWork(c, isStreamed)
 	selection := t.applyLine(t.GetLine(), c)
-	selection.Extension, selection.Obstacle = t.computeExtension(c), t.load.FindStreamObstacle(&info, outputs)
+	selection.Extension = t.computeExtension(c)
+	selection.PartExtension, selection.Obstacle = t.load.ComputePartExtension(&info, outputs)
 	return selection
 }
 
