@@ -105,7 +105,7 @@ func (v *server) startStream(f *feed, action scheduler.Action) {
 	partFrameCount := f.Info.FrameCount / len(f.Parts)
 	for _, keyframe := range f.Info.Keyframes {
 		if int(keyframe) <= s.FirstIndex*partFrameCount {
-			s.sentEnd = int(keyframe) / partFrameCount
+			s.sentEnd = max(s.sentEnd, int(keyframe)/partFrameCount)
 		}
 	}
 	s.encode, f.streams = v.newStreamEncode(s), append(f.streams, s)
