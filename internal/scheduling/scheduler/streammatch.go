@@ -99,12 +99,13 @@ func (s *Scheduler) matchFeed(f *feed, b *budget) bool {
 		best = selectPlan(best, s.planStream(f, run, w))
 	}
 	b.spendSteps(sizingSteps * max(1, len(candidates)))
-	if best.worker != nil && best.isCut && lowest > 0 && len(s.workers) > maxExhaustiveCount && s.now-f.pendingAt < maxChoiceTime {
+	switch {
+	case best.worker != nil && best.isCut && lowest > 0 && len(s.workers) > maxExhaustiveCount && s.now-f.pendingAt < maxChoiceTime:
 		return false
-	} else if best.worker != nil {
+	case best.worker != nil:
 		s.startStream(f, &best)
 		return true
-	} else if run.FirstIndex == len(f.Parts) {
+	case run.FirstIndex == len(f.Parts):
 		return false
 	}
 	waitTime := f.getCutoff(run.FirstIndex, job.NewRenditionSet(lowest)) - s.now
