@@ -95,9 +95,12 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [origin-throughput](origin-throughput.md): playlists per core
 - [edge-timeouts](edge-timeouts.md): wait limits, whole segments and routing by holder
 - [edge-cache](edge-cache.md): an nginx edge that never goes backward
+- [private-playback](private-playback.md): tokens in the path, and an edge that checks its hits
 
 ## Overload and operations
 
+- [live-settings](live-settings.md): settings and certificates without a restart
+- [pool-usage](pool-usage.md): stream health, the worker list and core-seconds
 - [admission](admission.md): refusing broadcasts from measured load
 - [overload](overload.md): saturated disks and links
 - [scaling](scaling.md): from the peak to ten times the peak

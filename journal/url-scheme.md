@@ -4,7 +4,7 @@
 [viewers missed its last entry](bugs/new-broadcast-removes-ended-window.md). Private playback, routing by holder and
 low-latency parts will each want something in the URL too. URLs are cached and embedded, so they should change once.
 
-**Scheme.** The first three rows and [parts](parts.md) are built.
+**Scheme.** The first three rows, [parts](parts.md) and [tokens](private-playback.md) are built.
 
 | Path under `/hls/CHANNEL/` | For |
 | --- | --- |

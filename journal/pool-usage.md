@@ -1,0 +1,44 @@
+# Stream health, the worker list and pool usage
+
+## Health
+
+The stored input status is up to a minute old, and numbered segments reach any server. The owner's window has each segment's duration, size, frame count and save time for every protocol, and survives a takeover.
+So health is computed from it on request, and costs the store nothing. It also sees a silent publisher, which ingest cannot report.
+
+A key exists from `publisher.starving` to `publisher.recovered`, and each event's transaction is conditional on it, so the next owner repeats none. A single slow interval is `uncertain` and changes nothing;
+with two states, a source at a third of real time would alternate with each segment.
+
+A read token holds its channel's ID, since the name may go to another broadcaster. A restore binds it again only to a channel with the backup's stream key.
+
+## Usage
+
+| Option | Why not |
+| --- | --- |
+| Prometheus counters | They reset, and a lender cannot be given access. They exist too. |
+| The controller sums the servers' reports | A change of controller loses or repeats an interval. |
+| A key per server and interval, which the controller folds | A late duplicate recreates a folded key. |
+| **Each server rewrites its own record per pool, with the batch's ID** | Chosen. A retry finds its ID, a late duplicate fails its condition, and one prefix read is a snapshot. |
+
+The same transaction moves spans older than 15 minutes into the day's record. A pool with workers costs each server a read and a write every 5 s, for at most 20 pools at a time.
+Lent time counts only between heartbeats at most 1 s apart. A worker leaves a silent server later than that, so the old server cannot count the same time after a pause.
+A worker's encode time counts only up to the time that the server has seen pass. A result that another server adopts counts as discarded up to the move.
+
+## Timing
+
+Three servers and the load tool shared three cores, with 30,000 signed channels, 30,000 read tokens and 100 live channels. Medians of nine calls, in ms; a linearizable read waits for a barrier of 5 ms.
+
+| Route | First version, 3,000 workers | Now, 3,000 workers | Now, 1,000 workers |
+| --- | --- | --- | --- |
+| Health with a read token | 34 | 11 | 23 |
+| A wrong token | 23 | 14 | 11 |
+| Create; revoke a read token | 52; 162 | 6; 25 | 2; 10 |
+| Playback token | 7 | 6 | 7 |
+| Settings, read; write | 6; 10 | 5; 6 | 6; 2 |
+| 100 workers | 13 | 6 | 3 |
+| Usage | 11 | 11 | 6 |
+| All tokens; backup of 10 MB | 334; 448 | 183; 699 | 77; 198 |
+
+The first version scanned or sorted all tokens for a wrong token, for a revocation, and on every server for each new token. The runs with 3,000 workers saturated the cores: the load tool's timers were up to 1.6 s late, and so were listings.
+
+50,000 workers need more cores, so they are sessions in `BenchmarkListWorkers`: a page of 100 takes 12 ms and one of 25,000 takes 80 ms, mostly outside the scheduler's lock.
+Collecting lent time from each session held that lock for 25 ms. Heartbeats now add to their pool's sum.

@@ -1,0 +1,49 @@
+# Private playback
+
+**Problem.** Anyone could watch anything. A check at the origin is not enough: most viewers never reach it, and they must still share one cached copy.
+
+## The invariant
+
+An origin serves a signed channel only under a URL whose path has a valid token. A cache that is keyed by the path therefore cannot leak, whatever it ignores: the nginx file of 0.3.1
+ignores `Cache-Control` for playlists, and passes `TestWarmCacheServesOnlyValidTokens`. Responses under a token are also `private`, so no copy outlasts its token.
+A query parameter or a cookie would have neither property, and relative URIs drop a query.
+
+The lookup of the channel and of the key are at most 2 s stale or answer 503, as for a ban. The check is repeated after a blocking reload's wait.
+An object's key contains its channel's ID, so a public channel's path reaches no other's segment.
+
+## Keys
+
+| Option | Why not |
+| --- | --- |
+| HS256 with stored secrets | Backups hold no secrets. |
+| HS256 with secrets derived from the cluster secret | A restore into a new cluster silently breaks the site's tokens. |
+| **ES256; the store has the public key, and a generated private key is derived from the cluster secret** | Chosen. A restored key still verifies. A new cluster generates another for its own tokens. |
+
+A signature takes 101 µs, several times a playlist's cost. A direct-mapped cache of 65,536 verified tokens makes a repeated one 0.5 µs (`BenchmarkVerify`). The key and the expiry are checked each time.
+
+`sub` is the name, because a restore gives channels new IDs. Accepting either would let a user name a channel after another's ID. The cluster's own tokens add `channel_id`.
+
+## The edge
+
+| Option | Why not |
+| --- | --- |
+| `secure_link` or njs | The first is no JWT, and the second is not in stock nginx. |
+| The check returns a credential for the whole channel | Through an ordinary CDN, a viewer could fetch it and outlast the token. |
+| `auth_request` refuses | It knows only 401 and 403, so a ban's 410 and the JSON errors are lost. A failed check would stop all viewers. |
+| **The check names a cache scope, and refuses nothing** | Chosen. A request without a scope gets a key of its own, and the origin answers it. |
+
+The scope is the channel's ID, so a token of a deleted channel shares nothing with its successor while the edge still remembers it.
+A miss is fetched with one viewer's token, which may just have expired or been revoked, so that 403 is not stored.
+A valid token is remembered for 5 s, or until its expiry. Each viewer thus costs the origins about one empty response in 8 s.
+
+Requests without a token are checked too, once a second per channel. Otherwise a channel that becomes signed would keep its cached segments public for 5 minutes, and parts have guessable names.
+Their playlists expire as soon, and skip the check. If the check fails, such a request uses the cache, which holds only what was public.
+
+CPU time of one nginx worker per cache hit, with `wrk` over loopback, in three alternating runs on a shared machine:
+
+| µs | Previous file, public | Public | Signed |
+| --- | --- | --- | --- |
+| Playlist | 24, 27, 23 | 22, 24, 25 | 38, 47, 50 |
+| Segment of about 200 KB | 120, 108, 104 | 119, 132, 126 | 132, 139, 163 |
+
+So a public segment costs about 15 µs more, and at most once a second one request per channel waits for a round trip to an origin. That is the price of the bound after a change of policy or a ban.
