@@ -38,7 +38,7 @@ Three servers and the load tool shared three cores, with 30,000 signed channels,
 | Usage | 11 | 11 | 6 |
 | All tokens; backup of 10 MB | 334; 448 | 183; 699 | 77; 198 |
 
-The first version scanned or sorted all tokens for a wrong token, for a revocation, and on every server for each new token. The runs with 3,000 workers saturated the cores: the load tool's timers were up to 1.6 s late, and so were listings.
+The first version scanned or sorted all tokens for a wrong token, for a revocation, and on every server for each new token. Other programs took 0.5 to 1.9 of those cores. In four of five runs with 3,000 workers and the tokens, the load tool's own timers were 0.6 to 1.6 s late, and so were listings; two of those called no route. Two runs without the tokens passed, and so did the one with 1,000 workers.
 
 50,000 workers need more cores, so they are sessions in `BenchmarkListWorkers`: a page of 100 takes 12 ms and one of 25,000 takes 80 ms, mostly outside the scheduler's lock.
 Collecting lent time from each session held that lock for 25 ms. Heartbeats now add to their pool's sum.
