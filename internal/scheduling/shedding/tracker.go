@@ -103,6 +103,9 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder
 		t.channels = append(t.channels, c)
 	}
 	c.nextSegmentAt, c.expiresAt = now+info.Duration, now+demandTimeout
+	if isStreamed { // info has only the first part.
+		c.nextSegmentAt = now + media.TargetDuration
+	}
 	c.rank.IsProtected, c.rank.Priority = settings.Protected, min(max(settings.Priority, math.MinInt32), math.MaxInt32)
 	if now-c.rankedAt >= rankHold && float64(max(viewers, c.rank.Viewers)) > rankChangeFactor*float64(min(viewers, c.rank.Viewers)) {
 		c.rank.Viewers, c.rankedAt = viewers, now

@@ -90,6 +90,14 @@ func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
 	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, Condition{}, newLoad(0, 0)).Demand)
 }
 
+func TestFirstPartCountsAsItsWholeSegment(t *testing.T) {
+	tracker, part := NewTracker(), testInfo
+	part.Duration, part.FrameCount = testInfo.Duration/4, testInfo.FrameCount/4
+	tracker.SelectJobs(0, channel.Channel{ID: 1 << 32}, testLadder, part, testOutputs, true)
+	tracker.ReleaseChannel(1 << 32)
+	require.InDelta(t, channelWork, tracker.BuildReport(testInfo.Duration, 1, Condition{}, newLoad(0, 0)).Demand, 0.01)
+}
+
 func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
 	tracker := NewTracker()
 	countSelectedJobs(tracker, 0, 1, 0)
