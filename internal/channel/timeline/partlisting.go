@@ -13,7 +13,7 @@ import (
 const (
 	// PartHoldBack is how far behind the last part players stay. It covers job.PartResultTimeout or the takeover of a
 	// failed server's shards, and a player's reload and download.
-	PartHoldBack = 4 * time.Second
+	PartHoldBack = 3250 * time.Millisecond
 	// partListingDuration is how far from its end a playlist lists parts.
 	partListingDuration = 3 * media.TargetDuration
 	// maxPartLead is the Advance Part Limit of HLS.

@@ -3,8 +3,8 @@
 export const segmentSeconds = 4;
 /** Covers a segment, its latest deadline and its download, or else its usual listing and a server's failure. */
 const standardDelaySeconds = 10.9;
-/** PART-HOLD-BACK counts from a variant's last part, and allows for players that cannot locate the broadcaster. The page needs this much less. */
-const holdBackSlackSeconds = 0.4;
+/** PART-HOLD-BACK counts from a variant's last part, which follows the source's by at least this much. */
+const minPartLagSeconds = 0.25;
 /** Playback stays this far behind the latest recent download, up to maxDelaySeconds behind the broadcaster. */
 const downloadMarginSeconds = 0.3;
 const maxDelaySeconds = 22;
@@ -122,7 +122,7 @@ export class Timeline {
   /** Returns the latest position that is safe to play now. */
   getTargetPosition() {
     const broadcaster = this.getBroadcasterPosition();
-    const baseDelay = this.partHoldBack ? this.partHoldBack - holdBackSlackSeconds : standardDelaySeconds;
+    const baseDelay = this.partHoldBack ? this.partHoldBack + minPartLagSeconds : standardDelaySeconds;
     return Math.max(broadcaster - maxDelaySeconds, Math.min(broadcaster - baseDelay, ...this.#downloads.listPositions()));
   }
 
