@@ -12,8 +12,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
-// contentSecurityPolicy allows blob: for the MediaSource and for hls.js's transmuxing worker.
-const contentSecurityPolicy = "default-src 'self'; media-src 'self' blob:; worker-src blob:; img-src 'self' data:; base-uri 'none'"
+// contentSecurityPolicy allows blob: for the MediaSource.
+const contentSecurityPolicy = "default-src 'self'; media-src 'self' blob:; img-src 'self' data:; base-uri 'none'"
 
 //go:embed assets
 var assets embed.FS

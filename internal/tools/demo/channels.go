@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -28,14 +31,19 @@ const (
 )
 
 // createChannels replaces the stream keys of an earlier run, which are stored only as hashes.
-func createChannels(ctx context.Context, client *admin.Client, channelCount int) (channels []admin.Channel, err error) {
-	for rank := 1; rank <= channelCount; rank++ {
+// Channels with playable video get low latency, unless --set chooses the cluster's latency_mode.
+func createChannels(ctx context.Context, client *admin.Client, options Options) (channels []admin.Channel, err error) {
+	setsMode := slices.ContainsFunc(options.Overrides, func(assignment string) bool { return strings.HasPrefix(assignment, "latency_mode=") })
+	for rank := 1; rank <= options.ChannelCount; rank++ {
 		update := registry.ChannelUpdate{Viewers: new(1000 / rank), Disabled: new(false), StreamKey: new(registry.NewStreamKey())}
-		channel, err := client.PutChannel(ctx, fmt.Sprintf("demo-%d", rank), update)
+		if options.Encoder == encoder.KindFFmpeg && !setsMode {
+			update.LatencyMode = new(channel.LatencyLow)
+		}
+		created, err := client.PutChannel(ctx, fmt.Sprintf("demo-%d", rank), update)
 		if err != nil {
 			return nil, fmt.Errorf("create demo channel: %w", err)
 		}
-		channels = append(channels, channel)
+		channels = append(channels, created)
 	}
 	return channels, nil
 }

@@ -78,7 +78,7 @@ func Run(ctx context.Context, output io.Writer, options Options) error {
 	if err := startWorkers(startContext, cluster, options.WorkerCount); err != nil {
 		return err
 	}
-	channels, err := createChannels(startContext, cluster.Admin, options.ChannelCount)
+	channels, err := createChannels(startContext, cluster.Admin, options)
 	if err != nil {
 		return err
 	}
