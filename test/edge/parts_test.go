@@ -2,6 +2,7 @@ package edge
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -47,4 +48,47 @@ func TestEdgeForwardsThePartOfABlockingReload(t *testing.T) {
 		_, isForwarded := queries.Load(expected)
 		require.True(t, isForwarded, query)
 	}
+}
+
+func TestEdgeRepeatsAReloadOfPartsWithShortLimitsFirst(t *testing.T) {
+	t.Parallel()
+	limits := make(chan string, 16)
+	getText := startEdge(t, func(w http.ResponseWriter, r *http.Request) {
+		limits <- r.Header.Get("Sparecast-Wait-Limit")
+		switch {
+		case len(limits) <= 3:
+			w.WriteHeader(http.StatusTooEarly)
+		case r.URL.RawQuery != "":
+			assert.Equal(t, "_HLS_msn=3&_HLS_part=1", r.URL.RawQuery)
+			w.WriteHeader(http.StatusNotModified)
+		default:
+			_, _ = io.WriteString(w, "playlist")
+		}
+	})
+	require.Equal(t, "playlist", getText(playlistPath+"?_HLS_msn=3&_HLS_part=1"))
+	require.Len(t, limits, 5)
+	for _, expected := range []string{"800", "800", "1700", "1700", "800"} {
+		require.Equal(t, expected, <-limits)
+	}
+}
+
+// The server that gets the first request never answers it or any other, but passes its health checks.
+func TestBalancerKeepsAViewerOfPartsAwayFromAServerThatTimedOut(t *testing.T) {
+	t.Parallel()
+	var pausedAddress atomic.Value
+	var timeoutCount atomic.Int64
+	addresses := startBalancer(t, func(w http.ResponseWriter, r *http.Request) {
+		address := r.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
+		if pausedAddress.CompareAndSwap(nil, address); pausedAddress.Load() == address {
+			timeoutCount.Add(1)
+			<-r.Context().Done()
+			return
+		}
+		_, _ = io.WriteString(w, "content")
+	})
+	for range 6 {
+		require.Equal(t, "content", newTextGetter(addresses[1])(playlistPath+"?_HLS_msn=3&_HLS_part=1"))
+		require.Equal(t, "content", newTextGetter(addresses[1])(partPath))
+	}
+	require.EqualValues(t, 1, timeoutCount.Load())
 }

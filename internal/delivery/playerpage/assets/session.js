@@ -119,6 +119,11 @@ export class LiveSession extends Stream {
     return this.timeline === this.#channel.timeline && this.getPosition() >= this.timeline.entries[0].start;
   }
 
+  /** A buffer of parts is short, and hls.js can leave a hole where it discards some of it. */
+  applyQuality(options) {
+    return super.applyQuality({keepsBuffer: this.timeline.partHoldBack > 0 && !this.isShifted, ...options});
+  }
+
   /** Returns false if position is neither buffered nor in this session's playlists. */
   seek(position) {
     const time = position - this.#origin, details = this.hls.latestLevelDetails;
