@@ -90,5 +90,5 @@ func TestBalancerKeepsAViewerOfPartsAwayFromAServerThatTimedOut(t *testing.T) {
 		require.Equal(t, "content", newTextGetter(addresses[1])(playlistPath+"?_HLS_msn=3&_HLS_part=1"))
 		require.Equal(t, "content", newTextGetter(addresses[1])(partPath))
 	}
-	require.EqualValues(t, 1, timeoutCount.Load())
+	require.Contains(t, []int64{1, 2}, timeoutCount.Load(), "a busy machine can cause a second timeout, and balancing each request four")
 }

@@ -166,7 +166,7 @@ async function waitForDiscontinuity(cluster) {
 function createBroadcaster(cluster, path, protocol) {
   const publishers = {
     rtmp: (server) => cluster.startBroadcaster(path, server),
-    push: (server) => cluster.startPush(path, server),
+    push: (server) => cluster.startPush(path, [server]),
     http: (server) => cluster.startStreamWithLateAudio(path, audioStartSeconds, server),
   };
   return {
@@ -200,7 +200,7 @@ function formatResult({name, playedSeconds, stallSeconds, laterStallSeconds, ski
   return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
 }
 
-async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol = 'rtmp', joinsEarly, videoFilter, audioFilter, x264Parameters, expectedFailure, size = source}) {
+async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol = 'rtmp', joinsEarly, videoFilter, audioFilter, x264Parameters, expectedFailure, size = source, latencyMode = 'standard'}) {
   const isSourceOffered = keyframeInterval <= 4 * source.frameRate && !x264Parameters;
   const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, videoFilter, audioFilter, x264Parameters, container: protocol === 'push' ? 'mpegts' : 'flv'});
   const directory = createCaseDirectory(t.name);
@@ -208,7 +208,7 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol =
   const audience = new Audience(directory);
   t.after(() => audience.stop().finally(() => cluster.stop()));
 
-  await cluster.start(ladderArguments);
+  await cluster.start(ladderArguments, {latency_mode: latencyMode});
   workers.forEach((workerArguments) => cluster.addWorker(workerArguments));
   const edge = usesEdge ? await startEdge(cluster.servers.map((server) => server.viewer_url), directory) : undefined;
   t.after(() => edge?.stop());
@@ -239,6 +239,7 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol =
 const slowWorkers = Array(5).fill(slowWorker);
 const slowerWorkers = Array(5).fill(slowerWorker);
 const fastWorkers = Array(3).fill(fastWorker);
+const lowLatency = {latencyMode: 'low', suffix: '-low'};
 const matrix = [
   ['shed', 60, slowerWorkers], ['shed', 250, slowerWorkers],
   ['missed-deadlines', 60, slowWorkers], ['missed-deadlines', 250, slowWorkers],
@@ -253,6 +254,8 @@ const matrix = [
   ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0:bframes=5', suffix: '-five-b-frames'}],
   // The highest rendition has the source's size, so it exists only because the source is not offered.
   ['worker-killed', 250, slowWorkers, {size: highest, suffix: '-source-size'}],
+  ['waiting', 60, fastWorkers, {joinsEarly: true, ...lowLatency}], ['owner-killed', 60, fastWorkers, {usesEdge: true, ...lowLatency}],
+  ['reconnect', 60, fastWorkers, lowLatency], ['long-reconnect', 60, fastWorkers, lowLatency],
 ];
 
 const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 12));

@@ -1,33 +1,15 @@
 // The watch page in Chromium. CASES (a regular expression) selects cases. With FOOTAGE, the path of a
 // 1080p60 video, the case "faults" plays that through the default ladder.
 import assert from 'node:assert/strict';
-import {availableParallelism} from 'node:os';
-import test from 'node:test';
-import {launchChromium, measureTone} from './harness/browser.js';
-import {Cluster} from './harness/cluster.js';
+import {measureTone} from './harness/browser.js';
 import {startEdge} from './harness/edge.js';
-import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
+import {ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
 import {killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
-import {createCaseDirectory, isSourceTone, prepareSource} from './harness/source.js';
-import {getUnixTime, WatchPage} from './harness/watch.js';
+import {isSourceTone} from './harness/source.js';
+import {getUnixTime} from './harness/watch.js';
+import {desktop, maxInterruptionSeconds, phone, prepareSmallSource, requireAll, requireSmoothPlayback, runWatchCases} from './harness/watchcases.js';
 
-const maxInterruptionSeconds = 0.5;
-const maxDelaySeconds = 12;
 const [lowest, middle, highest] = ladder;
-const phone = {viewport: {width: 360, height: 640}, deviceScaleFactor: 2, isMobile: true, hasTouch: true};
-const desktop = {viewport: {width: 1280, height: 800}};
-const prepareSmallSource = (overrides) => prepareSource({...source, keyframeInterval: 60, ...overrides});
-
-async function requireSmoothPlayback(t, viewer, since, broadcaster, {frameRate = source.frameRate, maxDelay = maxDelaySeconds} = {}) {
-  const {playedSeconds, stallSeconds, skippedSeconds, rewoundSeconds, heights, delays, stalls} = await viewer.measure(since, broadcaster, frameRate);
-  const range = [Math.min(...delays), delays.slice().sort((a, b) => a - b)[delays.length >> 1], Math.max(...delays)];
-  t.diagnostic(`${viewer.name}: played ${playedSeconds.toFixed(0)} s, stalled ${stallSeconds.toFixed(2)} s, delay ${range.map((delay) => delay.toFixed(2)).join(' / ')} s, heights ${heights}, pauses ${stalls}`);
-  assert.ok(stallSeconds + skippedSeconds + rewoundSeconds < maxInterruptionSeconds, `${viewer.name} stalled for ${stallSeconds} s and skipped ${skippedSeconds} s`);
-  assert.ok(range[2] <= maxDelay, `${viewer.name} was ${range[2]} s behind the broadcaster`);
-}
-
-/** Lets every check finish and report before the first failure is thrown. */
-const requireAll = (checks) => Promise.allSettled(checks).then(() => Promise.all(checks));
 
 const cases = {
   /** Viewers who waited for the broadcast, one on each variant, see paused workers, a killed worker and a killed server. */
@@ -202,45 +184,6 @@ const cases = {
     assert.deepEqual((await viewers[1].measure(since)).heights, [lowest.height]);
   },
 
-  /** A viewer rewinds within the live playlists by keyboard, changes the quality, returns to live, and sees the end in fullscreen. */
-  async controls({cluster, openPage, startFastCluster}) {
-    await startFastCluster();
-    const broadcaster = cluster.startBroadcaster(await prepareSmallSource());
-    await cluster.waitForSegments(7);
-    const viewer = await openPage('viewer', desktop), {page} = viewer;
-    const measureDelay = () => viewer.measureDelay(broadcaster, source.frameRate);
-    const liveDelay = await measureDelay();
-    const shownDelay = Number((await page.getByText(/^Delay/).textContent()).match(/[\d.]+/));
-    assert.ok(Math.abs(shownDelay - liveDelay) < 0.7, `the page shows a delay of ${shownDelay} s, expected ${liveDelay} s`);
-
-    await page.getByLabel('Timeline').focus();
-    await page.keyboard.press('ArrowLeft');
-    await viewer.waitForText(/^0:0[45] behind live$/);
-    await page.getByLabel('Quality').focus();
-    await viewer.selectQuality(lowest.name);
-    await viewer.waitForText(`Playing ${lowest.name} `);
-    const shiftedDelay = await measureDelay();
-    assert.ok(Math.abs(shiftedDelay - liveDelay - 5) < 1, `the delay is ${shiftedDelay} s, expected 5 s more than ${liveDelay} s`);
-    await viewer.saveScreenshot('behind');
-
-    await page.getByRole('button', {name: 'Go live'}).focus();
-    await page.keyboard.press('Enter');
-    await viewer.waitForText(/^Live$/);
-    assert.equal(await viewer.getFocusedID(), 'play');
-    assert.ok(Math.abs(await measureDelay() - liveDelay) < 1);
-
-    await page.keyboard.press('f');
-    await page.waitForFunction(() => document.fullscreenElement?.contains(document.getElementById('notice')));
-    await viewer.saveScreenshot('fullscreen');
-    await page.getByLabel('Quality').focus();
-    broadcaster.kill('SIGINT');
-    await viewer.waitForText('The broadcast has ended. The next');
-    await viewer.saveScreenshot('fullscreen-ended');
-    cluster.startBroadcaster(await prepareSmallSource());
-    await viewer.waitForText(/^Live$/);
-    assert.equal(await viewer.getFocusedID(), 'quality');
-  },
-
   /** A link that stops for some seconds in every 24 may cause one stall, but no second. */
   async 'unsteady-links'({t, cluster, openPage, startFastCluster}) {
     await startFastCluster();
@@ -357,24 +300,4 @@ const cases = {
   },
 };
 
-async function runCase(t, play) {
-  const cluster = new Cluster(createCaseDirectory(`watch-${t.name}`));
-  const browser = await launchChromium();
-  t.after(() => browser.close().finally(() => cluster.stop()));
-  const viewers = [];
-  const openPage = async (name, options, url = cluster.getWatchURL()) => {
-    const viewer = await WatchPage.open(browser, url, cluster.directory, name, options);
-    viewers.push(viewer);
-    return viewer;
-  };
-  const startFastCluster = async () => {
-    await cluster.start(ladderArguments);
-    for (let count = 0; count < 2; count++) cluster.addWorker(fastWorker);
-  };
-  await play({t, cluster, openPage, startFastCluster});
-  assert.deepEqual(viewers.flatMap(({errors}) => errors), []);
-}
-
-const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 3));
-test('watch page', {concurrency}, (t) => Promise.all(Object.entries(cases).map(([name, play]) =>
-  name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, play)))));
+runWatchCases('watch page', cases);

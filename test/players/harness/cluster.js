@@ -23,7 +23,7 @@ export class Cluster {
     this.dataDirectory = join(directory, 'cluster');
   }
 
-  async start(devArguments) {
+  async start(devArguments, channelFields) {
     const manifestPath = join(this.dataDirectory, 'cluster.json');
     this.dev = this.startChild('dev', [binary, 'dev', '--encoder', 'ffmpeg', '--channels', '0', '--base-port', '0', '--data-dir', this.dataDirectory,
       ...devArguments]);
@@ -34,7 +34,7 @@ export class Cluster {
     const manifest = JSON.parse(readFileSync(manifestPath));
     Object.assign(this, {servers: manifest.servers, adminToken: manifest.admin_token, workers: manifest.workers ?? []});
     this.serverDirectories = this.servers.map((server) => server.data_dir);
-    await this.createChannel();
+    await this.createChannel(channelFields);
     this.recorder = setInterval(() => this.recordOutcomes(), 500);
   }
 
@@ -52,8 +52,8 @@ export class Cluster {
     return response.status === 204 ? undefined : response.json();
   }
 
-  async createChannel() {
-    this.streamKey = (await this.callAPI('PUT', `/v1/channels/${channelName}`, {viewers: 100}, {'If-None-Match': '*'})).stream_key;
+  async createChannel(fields) {
+    this.streamKey = (await this.callAPI('PUT', `/v1/channels/${channelName}`, {viewers: 100, ...fields}, {'If-None-Match': '*'})).stream_key;
   }
 
   deleteChannel() {
@@ -166,8 +166,8 @@ export class Cluster {
   }
 
   /** Publishes an MPEG-TS file as numbered segments in real time. */
-  startPush(path, server = this.servers[0]) {
-    return this.startChild('push', [binary, 'push', channelName, path, '--server', server.url], {environment: {SPARECAST_STREAM_KEY: this.streamKey}});
+  startPush(path, servers) {
+    return this.startChild('push', [binary, 'push', channelName, path, ...servers.flatMap(({url}) => ['--server', url])], {environment: {SPARECAST_STREAM_KEY: this.streamKey}});
   }
 
   /** Publishes a file as one MPEG-TS stream in real time. Its PMT has no audio track before the keyframe at audioStartSeconds. */

@@ -1,0 +1,92 @@
+// The watch page, hls.js and Shaka on a low-latency channel. players.test.js has more cases, for all players.
+import assert from 'node:assert/strict';
+import {readFileSync} from 'node:fs';
+import {join} from 'node:path';
+import {startBrowserPlayer} from './harness/browser.js';
+import {startEdge} from './harness/edge.js';
+import {fastWorker, ladder} from './harness/ladder.js';
+import {measurePlayback} from './harness/measure.js';
+import {sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
+import {getUnixTime} from './harness/watch.js';
+import {maxInterruptionSeconds, prepareSmallSource, requireAll, requireSmoothPlayback, runWatchCases} from './harness/watchcases.js';
+
+const [lowest, middle, highest] = ladder;
+const lowLatency = {latency_mode: 'low'};
+/** The test's broadcaster adds about 0.3 s to that of an encoder. */
+const limits = {maxDelay: 4.6};
+
+runWatchCases('low latency', {
+  /** For CI. It has no limit on times, so that it passes on a busy machine. */
+  async 'parts-play'({browser, cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    cluster.startBroadcaster(await prepareSmallSource({seconds: 180}));
+    await cluster.waitForSegments(1);
+    const viewer = await openPage('page');
+    await viewer.selectQuality(lowest.name);
+    const getLogPath = (name) => join(cluster.directory, `${name}.log`), names = ['hls.js', 'shaka'];
+    const players = await Promise.all(names.map((name) =>
+      startBrowserPlayer(browser, name, {url: `${cluster.getChannelURL()}/master.m3u8`, maxHeight: lowest.height, logPath: getLogPath(name)})));
+    const partPattern = new RegExp(`200 .*/${lowest.name}/b\\d+-\\d+\\.\\d+\\.ts`);
+    await waitUntil("each player has loaded a rendition's part", 60, () => [...names, 'page'].every((name) => partPattern.test(readFileSync(getLogPath(name), 'utf8'))));
+    await viewer.waitForText(/^Delay \d/);
+    await waitUntil('each player has played for 3 s', 60, async () => {
+      const results = await Promise.all(players.map(async (player) => measurePlayback(await player.readRecording())));
+      assert.deepEqual(results.flatMap(({errors}) => errors), []);
+      return results.every(({playedSeconds}) => playedSeconds > 3);
+    });
+  },
+
+  /** Viewers behind nginx see paused workers, a killed worker, and a paused and then a killed server. One changes its quality all the time. */
+  async 'parts-faults'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    cluster.addWorker(fastWorker);
+    const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), cluster.directory);
+    t.after(edge.stop);
+    cluster.startPush(await prepareSmallSource({container: 'mpegts'}), cluster.servers);
+    const viewers = await Promise.all(['source', highest.name, 'changing'].map((name) => openPage(name, undefined, cluster.getWatchURL(edge.url))));
+    await Promise.all(viewers.slice(0, 2).map((viewer) => viewer.selectQuality(viewer.name)));
+    await viewers[0].waitForPlayback(8);
+    const since = getUnixTime();
+    const injectFaults = async () => {
+      await cluster.pauseWorkers(lowest.name);
+      await cluster.waitForOutcome(highest.name, 'published', 2);
+      await cluster.killWorkerInJob(highest.height);
+      await viewers[0].waitForPlayback(8);
+      const owner = await cluster.findOwner();
+      sendSignal(owner.pid, 'SIGSTOP');
+      await viewers[0].waitForPlayback(6).finally(() => sendSignal(owner.pid, 'SIGCONT'));
+      await viewers[0].waitForPlayback(12);
+      cluster.killServer(await cluster.findOwner());
+      await viewers[0].waitForPlayback(10);
+    };
+    let isDone = false;
+    const changeQualities = async () => {
+      for (let count = 0; !isDone; count++, await sleepSeconds(5.3)) await viewers[2].selectQuality(['source', middle.name][count % 2]);
+    };
+    await Promise.all([injectFaults().finally(() => isDone = true), changeQualities()]);
+    await requireAll(viewers.map(async (viewer) => {
+      const {stallSeconds, heights, stalls} = await viewer.measure(since);
+      t.diagnostic(`${viewer.name}: stalled ${stallSeconds.toFixed(2)} s, heights ${heights}, pauses ${stalls}`);
+      assert.ok(stallSeconds < maxInterruptionSeconds, `${viewer.name} stalled for ${stallSeconds} s`);
+    }));
+  },
+
+  /** The broadcaster is killed while a standby waits. The page returns to its delay, behind the standby. */
+  async 'parts-standby'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    const path = await prepareSmallSource();
+    const first = cluster.startBroadcaster(path);
+    const viewer = await openPage('viewer');
+    await viewer.waitForPlayback(1);
+    const standby = cluster.startBroadcaster(path, cluster.servers[1]);
+    let since = getUnixTime();
+    await viewer.waitForPlayback(11);
+    await requireSmoothPlayback(t, viewer, since, first, limits);
+    first.kill('SIGKILL');
+    await waitUntil('the standby has taken over', 30, () => cluster.discontinuitySequences.size > 0);
+    await viewer.waitForPlayback(6);
+    since = getUnixTime();
+    await viewer.waitForPlayback(8);
+    await requireSmoothPlayback(t, viewer, since, standby, limits);
+  },
+});
