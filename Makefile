@@ -72,6 +72,7 @@ test-virtual: SEED = 1
 test-virtual: SEEDS = 1000
 test-virtual:
 	go test -c -o bin/virtual.test ./test/virtual
+	bin/virtual.test -test.run NearlyFullLinks -large -first-seed $(SEED)
 	seq $(SEED) $$(($(SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 xargs -P $$(nproc) -n 1 bin/virtual.test -test.run TestRandomFaults -seeds 1 -first-seed
 
 # These two need the machine to themselves, because they check time limits.

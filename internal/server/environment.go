@@ -20,16 +20,17 @@ import (
 // Environment is everything outside the process that a server uses. Package test/virtual replaces
 // it to run whole servers in virtual time, so no component may reach a socket or a file by another way.
 type Environment struct {
-	Listen        func(address string, maxConnections int) (net.Listener, error)
-	DialContext   func(ctx context.Context, network, address string) (net.Conn, error)
-	OpenDirectory func(path string) (vfs.Directory, error)
-	ReadFile      func(path string) ([]byte, error)
-	ReplaceFile   func(path string, data []byte) error // Atomic.
-	OpenMetadata  func(etcd.Options) (Metadata, error)
-	Machine       Machine
-	BootID        uint64           // See cluster.Server.
-	ReloadSignals <-chan os.Signal // Optional; receives SIGHUP.
-	Reloader      *Reloader        // Optional.
+	Listen         func(address string, maxConnections int) (net.Listener, error)
+	DialContext    func(ctx context.Context, network, address string) (net.Conn, error)
+	OpenDirectory  func(path string) (vfs.Directory, error)
+	ReadFile       func(path string) ([]byte, error)
+	ReplaceFile    func(path string, data []byte) error // Atomic.
+	OpenMetadata   func(etcd.Options) (Metadata, error)
+	CountSentBytes func() int64 // Of all connections.
+	Machine        Machine
+	BootID         uint64           // See cluster.Server.
+	ReloadSignals  <-chan os.Signal // Optional; receives SIGHUP.
+	Reloader       *Reloader        // Optional.
 }
 
 // Metadata is the part of *etcd.Store that a server uses.
@@ -63,6 +64,7 @@ func openEnvironment() (Environment, error) {
 	return Environment{
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
 		ReadFile: os.ReadFile, ReplaceFile: atomicfile.Replace, BootID: host.ReadBootID(), ReloadSignals: reloadSignals,
+		CountSentBytes: socket.CountSentBytes,
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {

@@ -25,6 +25,7 @@ func (s *server) buildHealth() error {
 			view, _ := s.membership.GetView()
 			return view.IsDown(id)
 		},
+		CountSentBytes: s.environment.CountSentBytes, Format: &s.format,
 		IsStarved: s.newStarvationCheck(),
 		OnReport:  s.newReportHandler(),
 		Logger:    s.logger,

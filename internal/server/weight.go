@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
 const pressureTimeout = timing.Failure
@@ -53,6 +54,9 @@ func (s *server) adjustWeight(ctx context.Context) {
 func (s *server) assessCondition(ctx context.Context) admission.Condition {
 	view, _ := s.membership.GetView()
 	pressure := s.admission.GetPressure()
+	if s.health.IsBusy() && s.replica.GetStatus().LongestWait <= writelatency.Queued {
+		pressure.Latency = 0 // It is that of the links, which are as full on the other servers.
+	}
 	switch self := view.GetSelf(); {
 	case !view.HasQuorum && self.Reason != cluster.ReasonIsolated: // The heartbeats of every server are late without a quorum.
 		return admission.ConditionUnknown

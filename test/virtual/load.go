@@ -37,6 +37,8 @@ type Load struct {
 	LowLatencyCount int
 	// Scenario, if set, is a scenario file that replaces the fields above, except PayloadScale.
 	Scenario string
+	// RoutesByHolder fetches each segment from a server that stores it, as the nginx edge does.
+	RoutesByHolder bool
 	// WorkerHost, if set, runs the workers apart from the other clients.
 	WorkerHost *nettest.Host
 }
@@ -100,6 +102,7 @@ func (c *Cluster) StartLoad(load Load) *Run {
 		r.result, r.err = bench.Run(c.t.Context(), bench.Options{
 			Load: bench.Load{
 				ScenarioName: c.t.Name(), ScenarioText: text, Plan: plan, PayloadScale: cmp.Or(load.PayloadScale, 0.001), ViewerSample: new(1.0),
+				RoutesByHolder: load.RoutesByHolder,
 			},
 			Cluster: &bench.RemoteCluster{Servers: servers}, PartCount: 1, PartConnection: coordinatorEnd, Output: io.Discard,
 			RunFaults: func(_ context.Context, record func(history.ServerFault) error) error {

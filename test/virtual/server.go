@@ -55,7 +55,7 @@ func (s *Server) Start() {
 		OpenMetadata: func(options etcd.Options) (server.Metadata, error) {
 			return s.cluster.group.connect(options, metadata, process, s.getSyncLatency), nil
 		},
-		Machine: idleMachine{},
+		CountSentBytes: s.Host.CountSentBytes, Machine: idleMachine{},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped, configuration := make(chan struct{}), s.Config

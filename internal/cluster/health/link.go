@@ -52,6 +52,7 @@ type link struct {
 	missedAt   tick               // Of the latest probe without a timely response.
 	dials      dialFailures       // While they are blocked, every probe counts as late.
 	accusation hold
+	queues     queueMeter
 	// isFailed lasts from a stall to the end of its accusation, unless either end is at fault and the peer's probes still arrive.
 	isFailed bool
 	// isMisdirected is set if another server has answered the latest probe.
@@ -63,6 +64,7 @@ type link struct {
 	heardAt   tick
 	processID uint64
 	accused   []cluster.ServerID
+	traffic   traffic
 }
 
 func (l *link) addLateProbe(now tick) {

@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // MinAccuserCount is the number of accusers that make a server slow. With one, either end may be at fault.
@@ -41,6 +42,9 @@ type Options struct {
 	// IsStarved, if set, reports whether this server's clients wait because the machine withholds CPU time.
 	// Probes do not wait behind them, so the server fails the probes instead.
 	IsStarved func() bool
+	// CountSentBytes, if set, returns what this server has sent since its start.
+	CountSentBytes func() int64
+	Format         *wire.Format
 	// OnReport receives the state after every tick.
 	OnReport func(Report)
 	Logger   *slog.Logger
@@ -51,14 +55,16 @@ type Monitor struct {
 	options   Options
 	processID uint64
 
-	mutex        sync.Mutex
-	now          tick
-	links        map[cluster.ServerID]*link
-	distantLinks map[cluster.ServerID]*distantLink
-	avoidance    map[cluster.ServerID]hold // From ReportLate.
-	report       Report
-	hasLateLinks bool
-	isStarved    bool
+	mutex           sync.Mutex
+	now             tick
+	links           map[cluster.ServerID]*link
+	distantLinks    map[cluster.ServerID]*distantLink
+	avoidance       map[cluster.ServerID]hold // From ReportLate.
+	report          Report
+	hasLateLinks    bool
+	isStarved       bool
+	traffic         traffic
+	totalByteCounts [windowTicks]int64 // By tick, as a ring.
 	// The latest ticks at which most links of this server worked, at which a peer had late links, and at which one accused this server.
 	workedAt, peerHadLateLinksAt, accusedAt tick
 	// The latest ticks at which a peer responded, and at which no peer was heard.
@@ -84,6 +90,9 @@ func (m *Monitor) Run(ctx context.Context) {
 		m.now++
 		m.isStarved = isStarved
 		m.updateLinks(peerURLs)
+		if m.options.CountSentBytes != nil {
+			m.updateTraffic(m.options.CountSentBytes())
+		}
 		m.updateReport()
 		report, request := m.report, m.encodeProbe()
 		for id, l := range m.links {
@@ -147,7 +156,7 @@ func (m *Monitor) updateReport() {
 		HasSilentLink:         hasSilentLink,
 		IsIsolated:            len(m.links) >= MinAccuserCount && heardCount == 0,
 		IsAccusationConfirmed: m.workedAt < m.now && isRecent(m.accusedAt),
-		IsSelfAtFault:         m.now-m.workedAt >= silenceTicks && !isRecent(m.peerHadLateLinksAt),
+		IsSelfAtFault:         !m.traffic.isBusy && m.now-m.workedAt >= silenceTicks && !isRecent(m.peerHadLateLinksAt),
 	}}
 	if report.IsIsolated {
 		m.isolatedAt = m.now // After a partition, the connections of one direction may recover first.
@@ -160,7 +169,8 @@ func (m *Monitor) updateReport() {
 		if isExplained {
 			l.explainedAt = m.now
 		}
-		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks || (l.isStalled(m.now) || l.isUnanswered(m.now)) && workingCount >= majority) {
+		if l.countLateProbes(m.now) >= maxLateCount && !l.isExcused(m.now) &&
+			(wasAccused || !m.hasLateLinks || (l.isStalled(m.now) || l.isUnanswered(m.now)) && workingCount >= majority) {
 			l.accusation.extend(m.now, accusationPolicy)
 			if !wasAccused {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)

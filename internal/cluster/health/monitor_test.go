@@ -2,7 +2,9 @@ package health
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +17,7 @@ import (
 const self, faulty, healthy cluster.ServerID = 1, 2, 3
 
 func newTestMonitor() *Monitor {
-	m := New(Options{Self: self, Logger: slog.New(slog.DiscardHandler)})
+	m := New(Options{Self: self, Format: new(wire.Format), Logger: slog.New(slog.DiscardHandler)})
 	m.updateLinks(map[cluster.ServerID]string{faulty: "", healthy: ""})
 	return m
 }
@@ -117,4 +119,46 @@ func TestServerFindsItselfAtFaultUnlessAPeerHasLateLinksToo(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.True(t, isAtFaultAfter(windowTicks-1), "one accuser outweighs the peers' late links")
+}
+
+func TestBusyPeerIsAccusedOnlyOnceItIsSilent(t *testing.T) {
+	m := newTestMonitor()
+	m.links[faulty].traffic.isBusy = true
+	require.False(t, m.runTicks(10*stallTicks, true))
+	for range failureTicks {
+		m.now++
+		m.links[faulty].addLateProbe(m.now)
+		m.updateReport()
+	}
+	require.Equal(t, []cluster.ServerID{faulty}, m.report.Accusations[self])
+}
+
+func TestServerIsBusyIfItSendsItsShareAndMostPeersSeeQueues(t *testing.T) {
+	for name, test := range map[string]struct {
+		sentByteCount  int64
+		confirmingIDs  []cluster.ServerID
+		expectedIsBusy bool
+	}{
+		"equal share":   {sentByteCount: 1000, confirmingIDs: []cluster.ServerID{faulty, healthy}, expectedIsBusy: true},
+		"weak link":     {sentByteCount: 500, confirmingIDs: []cluster.ServerID{faulty, healthy}},
+		"idle cluster":  {sentByteCount: 1000},
+		"one busy peer": {sentByteCount: 1000, confirmingIDs: []cluster.ServerID{faulty}},
+	} {
+		m := newTestMonitor()
+		for id, l := range m.links {
+			l.traffic = traffic{sentByteCount: 1000, seesQueues: slices.Contains(test.confirmingIDs, id)}
+		}
+		m.updateTraffic(test.sentByteCount)
+		require.Equal(t, test.expectedIsBusy, m.IsBusy(), name)
+	}
+}
+
+func TestDistanceIsNoQueue(t *testing.T) {
+	var distant, queued queueMeter
+	for index := range 4 * queueWindow {
+		distant.addRoundTrip(100 * time.Millisecond)
+		queued.addRoundTrip(time.Duration(1+index%4*15) * time.Millisecond)
+	}
+	require.Less(t, distant.queuedShare, minQueuedShare)
+	require.Greater(t, queued.queuedShare, minQueuedShare)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
@@ -17,7 +18,8 @@ const (
 	probePath      = "/peer/v1/health"
 	probeProcedure = "probe"
 	// probeVersion is the cluster format version that introduced probes, so every probed server reads it.
-	probeVersion = 2
+	probeVersion   = 2
+	trafficVersion = 4
 	// probeTimeout is below TCP's minimum retransmission timeout of 200 ms. A link has one probe in
 	// flight, so no later packet reveals a loss sooner, and each lost packet makes a probe late.
 	probeTimeout = 3 * timing.Tick
@@ -37,6 +39,7 @@ type probe struct {
 	processID    uint64
 	accused      []cluster.ServerID
 	hasLateLinks bool // Most of the sender's links are not clean.
+	traffic      traffic
 }
 
 func (p *probe) CodeFields(c *wire.Codec) {
@@ -44,6 +47,11 @@ func (p *probe) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &p.processID)
 	wire.Slice(c, &p.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
 	wire.Bool(c, &p.hasLateLinks)
+	if c.Version() >= trafficVersion {
+		wire.Int(c, &p.traffic.sentByteCount)
+		wire.Bool(c, &p.traffic.seesQueues)
+		wire.Bool(c, &p.traffic.isBusy)
+	}
 }
 
 // RegisterPeerRoutes registers the route that answers probes.
@@ -55,7 +63,11 @@ func (m *Monitor) RegisterPeerRoutes(router httpapi.Router) {
 }
 
 func (m *Monitor) encodeProbe() []byte {
-	return wire.Append(nil, probeVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks})
+	version := byte(probeVersion)
+	if m.options.Format.GetVersion() >= trafficVersion {
+		version = trafficVersion
+	}
+	return wire.Append(nil, version, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks, m.traffic})
 }
 
 // encodeEmptyProbe returns a probe without a sender, which changes nothing in its receiver.
@@ -83,6 +95,7 @@ func (m *Monitor) CheckOwnURL(ctx context.Context, peerURL string) error {
 func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL string, l *link, request []byte) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	start := time.Now()
 	err := m.callProbe(ctx, id, peerURL, request)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -98,6 +111,7 @@ func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL st
 		l.addLateProbe(m.now)
 	} else {
 		l.addTimelyProbe()
+		l.queues.addRoundTrip(time.Since(start))
 		m.respondedAt = m.now
 	}
 }
@@ -149,7 +163,7 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 		if l.processID != p.processID { // A new process does not answer for its predecessor.
 			*l = link{isProbing: l.isProbing, processID: p.processID}
 		}
-		if l.heardAt, l.accused = m.now, p.accused; slices.Contains(p.accused, m.options.Self) {
+		if l.heardAt, l.accused, l.traffic = m.now, p.accused, p.traffic; slices.Contains(p.accused, m.options.Self) {
 			m.accusedAt = m.now
 		} else if p.hasLateLinks {
 			m.peerHadLateLinksAt = m.now

@@ -20,7 +20,7 @@ import (
 
 func TestProbeIsReadableInFormatVersion2(t *testing.T) {
 	var received probe
-	require.NoError(t, wire.Decode(New(Options{Self: 7}).encodeProbe(), 2, &received))
+	require.NoError(t, wire.Decode(New(Options{Self: 7, Format: new(wire.Format)}).encodeProbe(), 2, &received))
 	require.EqualValues(t, 7, received.sender)
 }
 

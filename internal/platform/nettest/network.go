@@ -78,7 +78,8 @@ type Host struct {
 	network           *Network
 	name              string
 	isPoweredOff      bool
-	bytesPerSecond    float64   // 0 is unlimited.
+	bytesPerSecond    float64 // 0 is unlimited.
+	sentByteCount     int64
 	outbound, inbound time.Time // When each queue will be empty.
 }
 
@@ -91,6 +92,12 @@ func (n *Network) AddHost(name string) *Host {
 
 // SetRate limits each direction of the host's link, in bits per second; 0 removes the limit.
 func (h *Host) SetRate(rate float64) { h.network.update(func() { h.bytesPerSecond = rate / 8 }) }
+
+// CountSentBytes returns the payload that has passed the host's link to other hosts.
+func (h *Host) CountSentBytes() (count int64) {
+	h.network.update(func() { count = h.sentByteCount })
+	return count
+}
 
 // enqueue returns when a packet that joins a queue of the link at instant at has passed it.
 func (h *Host) enqueue(emptyAt *time.Time, at time.Time, size int) (passedAt time.Time, ok bool) {
@@ -157,7 +164,12 @@ func (n *Network) transmit(from, to *Host, size int) (arrival time.Time, ok bool
 		return arrival, false
 	}
 	if arrival, ok = from.enqueue(&from.outbound, time.Now(), size); ok {
-		arrival, ok = to.enqueue(&to.inbound, arrival, size)
+		from.sentByteCount += int64(size)
+		// A reservation for the instant of its arrival would make the receiver's other packets wait for the sender's queue.
+		var receivedAt time.Time
+		if receivedAt, ok = to.enqueue(&to.inbound, time.Now(), size); receivedAt.After(arrival) {
+			arrival = receivedAt
+		}
 	}
 	return arrival.Add(delay + time.Duration(n.random.Int64N(int64(baseDelay)))), ok
 }

@@ -57,6 +57,16 @@ func (q *Queue[T]) Remove(item *Item[T]) bool {
 	return true
 }
 
+// GetLongestWait returns for how long the oldest item of any level has waited, or 0.
+func (q *Queue[T]) GetLongestWait() (wait time.Duration) {
+	for index := range q.levels {
+		if front := q.levels[index].Front(); front != nil {
+			wait = max(wait, monotonic.Now()-front.Value.(*Item[T]).pushedAt)
+		}
+	}
+	return wait
+}
+
 // RemoveOlderThan removes and returns the values that have waited for longer than timeout, at all levels.
 func (q *Queue[T]) RemoveOlderThan(timeout time.Duration) (values []T) {
 	limit := monotonic.Now() - timeout

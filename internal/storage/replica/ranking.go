@@ -39,13 +39,13 @@ func (t *target) hashObject(ref object.Ref) float64 {
 // computeScore orders the servers for one object, lowest first. This is rendezvous hashing, weighted
 // by the server's weight and free space. Servers agree on it as far as they do on those.
 func (t *target) computeScore(ref object.Ref) float64 {
-	return -math.Log(t.hashObject(ref)) / (t.GetWeight() * t.state.space.getRatio())
+	return -math.Log(t.hashObject(ref)) / (t.weight * t.state.space.getRatio())
 }
 
 // computeReadScore orders an object's holders by their weights. It is independent of computeScore, by which they became holders.
 func (t *target) computeReadScore(ref object.Ref) float64 {
 	ref.Nonce = ^ref.Nonce
-	return -math.Log(t.hashObject(ref)) / t.GetWeight()
+	return -math.Log(t.hashObject(ref)) / t.weight
 }
 
 // affinity orders servers by the bytes and connections that a copy on them saves.

@@ -23,7 +23,7 @@ func newTargetSet(zones ...string) *targetSet {
 		servers = append(servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, Zone: zone, State: cluster.StateServing})
 	}
 	for index, location := range redundancy.Locate(servers) {
-		t := &target{Server: servers[index], replica: r, location: location, state: new(targetState)}
+		t := &target{Server: servers[index], replica: r, location: location, state: new(targetState), weight: 1}
 		if index > 0 {
 			t.client = &peerClient{}
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,8 @@ type target struct {
 	state       *targetState
 	location    redundancy.Location
 	isInCopyset bool
+	// weight is the effective one, so that copies gather on no server more than shards do.
+	weight float64
 }
 
 // targetState is what this server has learned from its requests to one process.
@@ -119,9 +122,9 @@ func (r *Replica) getTargets() *targetSet {
 	defer r.targetsMutex.Unlock()
 	previous, current := r.targets.Load(), &targetSet{targets: map[cluster.ServerID]*target{}}
 	current.view, current.changed = r.options.Membership.GetView()
-	locations := redundancy.Locate(current.view.Servers)
+	locations, weights := redundancy.Locate(current.view.Servers), current.view.ListEffectiveWeights()
 	for index, server := range current.view.Servers {
-		t := &target{Server: server, replica: r, state: new(targetState), location: locations[index]}
+		t := &target{Server: server, replica: r, state: new(targetState), location: locations[index], weight: cmp.Or(weights[index], server.GetWeight())}
 		if old := previous.targets[server.ID]; old != nil && old.StartRevision == server.StartRevision && old.PeerURL == server.PeerURL {
 			t.client, t.state = old.client, old.state
 		} else if server.ID != current.view.Self {

@@ -65,6 +65,8 @@ type Status struct {
 	Full bool
 	// Unwritable is Full or Failing, but ignores old failures, because an idle disk gets no write that would end them.
 	Unwritable bool
+	// LongestWait is for how long the oldest queued put has waited for the disk.
+	LongestWait time.Duration
 }
 
 // logFile's mutable fields are guarded by Store.mutex.
@@ -191,6 +193,7 @@ func (s *Store) GetStatus() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := s.status
+	status.LongestWait = s.queue.GetLongestWait()
 	status.Objects, status.Failing, status.Full = len(s.index), s.isFailing(), s.isFull()
 	status.Unwritable = status.Full || s.stalls.isStalled() || status.Failing && time.Since(s.failedAt) < timing.Session
 	return status

@@ -1,0 +1,81 @@
+package health
+
+// Where all links are nearly full, each in turn has a long queue. A server that gave up its work for that would
+// fill the next one's link, and the takeover costs bytes too. So a server that sends as much as its neighbors, while
+// those see queues as well, is busy and not faulty (journal/full-links.md).
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	// A timely probe has waited in a queue if it took minQueueDelay more than the link's usual minimum.
+	minQueueDelay = timing.Tick / 2
+	// A link has queues while minQueuedShare of about the latest queueWindow timely probes have waited.
+	minQueuedShare, queueWindow = 0.1, 64
+	// minimumWindow is the number of probes over which the minimum follows a longer path.
+	minimumWindow = 1024
+	// minSentShare of its neighbors' mean rate is what a server must send to count as busy.
+	minSentShare = 0.75
+)
+
+// traffic is what a server tells its neighbors about its load.
+type traffic struct {
+	sentByteCount int64 // In windowTicks.
+	seesQueues    bool  // On most of its links.
+	isBusy        bool  // See Monitor.IsBusy.
+}
+
+// queueMeter finds queues on one link. It takes only timely probes, because a fault explains late ones too.
+type queueMeter struct {
+	minRoundTrip time.Duration
+	queuedShare  float64
+}
+
+func (q *queueMeter) addRoundTrip(roundTrip time.Duration) {
+	if q.minRoundTrip == 0 || roundTrip < q.minRoundTrip {
+		q.minRoundTrip = roundTrip
+	}
+	q.queuedShare -= q.queuedShare / queueWindow
+	if roundTrip-q.minRoundTrip > minQueueDelay {
+		q.queuedShare += 1.0 / queueWindow
+	}
+	q.minRoundTrip += (roundTrip - q.minRoundTrip) / minimumWindow
+}
+
+// updateTraffic takes the bytes that this server has sent since its start. It requires the mutex.
+func (m *Monitor) updateTraffic(totalByteCount int64) {
+	oldest := &m.totalByteCounts[m.now%windowTicks]
+	own := traffic{sentByteCount: totalByteCount - *oldest}
+	*oldest = totalByteCount
+	var queuedCount, heardCount, confirmingCount int
+	var peerByteCount int64
+	for _, l := range m.links {
+		if l.queues.queuedShare >= minQueuedShare {
+			queuedCount++
+		}
+		if m.now-l.heardAt < windowTicks {
+			heardCount, peerByteCount = heardCount+1, peerByteCount+l.traffic.sentByteCount
+			if l.traffic.seesQueues {
+				confirmingCount++
+			}
+		}
+	}
+	own.seesQueues = 2*queuedCount > len(m.links)
+	own.isBusy = !m.isStarved && 2*confirmingCount > len(m.links) && float64(own.sentByteCount*int64(heardCount)) >= minSentShare*float64(peerByteCount)
+	m.traffic = own
+}
+
+// IsBusy reports whether this server carries its share in a cluster whose links all have queues.
+func (m *Monitor) IsBusy() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.traffic.isBusy
+}
+
+// isExcused reports whether the peer's late probes come from a load that all servers have.
+func (l *link) isExcused(now tick) bool {
+	return l.traffic.isBusy && now-l.heardAt < failureTicks && l.dials == 0 && !l.isMisdirected
+}
