@@ -165,14 +165,17 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	callRoute("DELETE /v1/tokens/{id}", "", http.StatusNotFound)
 	callRoute("PUT /v1/pools/{pool}", `{"disabled": true}`, http.StatusOK)
 	callRoute("POST /v1/revocations", `{"revocations": {"0123456789abcdef": {"revoked_at": "2026-01-01T00:00:00Z"}}}`, http.StatusNoContent)
+	callRoute("PUT /v1/ladders/{name}", `{"renditions": [{"name": "tiny", "width": 16, "height": 16, "frame_rate": 1, "bitrate": 90000}, {"name": "audio", "audio_only": true}]}`, http.StatusCreated)
+	callRoute("GET /hls/{channel}/thumbnail.jpg", "", http.StatusNotFound)
 	callRoute("POST /v1/restore", callRoute("GET /v1/backup", "", http.StatusOK), http.StatusOK)
 	for _, path := range []string{
-		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/pools", "/v1/pools/{pool}", "/v1/servers/{name}/drain", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",
+		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/ladders", "/v1/ladders/{name}", "/v1/pools", "/v1/pools/{pool}", "/v1/servers/{name}/drain", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",
 		"/watch/{channel}", "/hls/{channel}/master.m3u8", "/hls/{channel}/master-gaps.m3u8", "/hls/{channel}/{rendition}/{playlist}",
 	} {
 		callRoute("GET "+path, "", http.StatusOK)
 	}
 	callRoute("DELETE /v1/ingest/{channel}/{broadcast}", "", http.StatusNoContent)
+	callRoute("DELETE /v1/ladders/{name}", "", http.StatusNoContent)
 	callRoute("POST /v1/servers/{name}/drain", "", http.StatusOK)
 	callRoute("DELETE /v1/servers/{name}/drain", "", http.StatusOK)
 	callRoute("DELETE /v1/servers/{name}", "", http.StatusConflict)
