@@ -18,3 +18,19 @@ Only the chosen options were built.
 | Audio only | The source's playlist with a prefix in each URI. The origin drops the video for each request. | A job and two stored copies, which could also be shed or late. |
 | Where it is listed | Last in `master.m3u8`, without `RESOLUTION` or a video codec. Not for Chromium's native player, which starts on the least `BANDWIDTH`. | An `EXT-X-MEDIA` group would make players fetch it beside the muxed audio. |
 | `max_bitrate` | Each segment against 1.1 times the limit plus one second's bits, in ingest, before anything is stored. | A mean over the window at the owner is tighter (1.14 times instead of 1.35), but a refused takeover would already have made the live stream yield. |
+
+## Memory
+
+A 1440p source with the default ladder and 1080p60 in one pipeline needed 296 to 336 MiB, where a slot has 256; either part alone fits. Such a bundle now takes spare memory if there is
+some, and otherwise decodes twice. A streamed job cannot be divided so, and a 1440p rendition alone needs as much, so the manual asks for 512 MiB there.
+
+## Measurements
+
+Shared AMD EPYC vCPUs; single runs unless there is a range.
+
+| What | Result |
+| --- | --- |
+| The audio of a 3 MB segment (`BenchmarkExtractAudio`) | 0.56 to 0.59 ms |
+| With 30,000 channels and a store in memory: `PUT` of a ladder; the list; `DELETE`, which visits every channel | 0.7 ms; 0.3 ms; 19 to 26 ms |
+| hls.js, Shaka, video.js and Chromium's own player on a link of 200 kbit/s, in both latency modes (`audio.test.js`) | None requested the audio-only variant. Apple's and Android's players were not tested. |
+| `TestOneCutLineShedsMixedLaddersByPixelRate` with the line keyed by ladder index | Fails, as it should |

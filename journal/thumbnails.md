@@ -23,3 +23,30 @@ Only the chosen options were built, so the others have no measurements.
 The content is not verified. A wrong picture lasts until the next segment's, and a quarantined worker is refused.
 A picture that gets no successor is copied again when a holder changes, so it survives a rolling restart. It is lost if both holders fail within about 5 s, until the next segment that is not shed.
 A source that needs no rendition has no decode, and so no thumbnail.
+
+## Measurements
+
+Shared AMD EPYC vCPUs, at a load average of 20 to 30 from other work.
+
+**Workers.** Encodes with and without a thumbnail alternated on one core, on two 1080p60 clips (gameplay; high detail). The difference is the median of 150 pairs
+of two-frame encodes. On whole segments it was within the noise of 0.1 to 1 s. `BenchmarkThumbnail` repeats the short encode.
+
+| | FFmpeg program | Resident encoder |
+| --- | --- | --- |
+| One thumbnail, ms | 8.6; 9.7 | 8.0; 7.4 |
+| Share of a segment with the default ladder (5.7 to 7.0 s) | 0.15%; 0.15% | 0.11%; 0.12% |
+| Share with only 160p30 (1.2 to 1.8 s) | 0.5%; 0.8% | 0.6%; 0.6% |
+
+The cost is per segment and falls little with the source's size, so it can exceed 1% for a small source with one rendition, or for short segments. The files had 14 to 20 kB.
+
+**Servers.** `BenchmarkWrite` is the CPU time of all servers for 16 kB to two remote holders, with TLS.
+
+| Transport | ms per picture |
+| --- | --- |
+| HTTP/2 requests | 0.80 to 0.90 |
+| Call streams, a minute later | 0.32 to 0.35 |
+| The same on a busier machine; then with one copy less in decoding, alternating | 0.54 to 0.65; 0.47 to 0.48 |
+
+That is 1 to 2% of the 25 to 29 ms that a segment with real bytes takes, without the worker's request. At 30,000 channels the holders keep about 1 GB together.
+`steady.yaml` at `--scale 0.1 --payload-scale 0.01` with TLS, 45 s, still over HTTP/2 and with 6 kB synthetic pictures, had 11.3, 13.3 and 14.1 ms of server CPU per segment with thumbnails, and 12.7, 13.7 and 12.2 without.
+etcd gets about 60 more bytes per broadcast. No run had 30,000 live channels.

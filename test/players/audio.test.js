@@ -5,6 +5,7 @@ import {join} from 'node:path';
 import test from 'node:test';
 import {launchChromium, startBrowserPlayer} from './harness/browser.js';
 import {Cluster} from './harness/cluster.js';
+import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, source} from './harness/ladder.js';
 import {runProgram, sleepSeconds, waitUntil} from './harness/processes.js';
 import {startMpv} from './harness/programs.js';
@@ -53,7 +54,9 @@ for (const latencyMode of ['standard', 'low']) {
     const browser = await launchChromium();
     t.after(() => browser.close());
     await cluster.waitForSegments(segmentCount);
-    const audioURL = `${cluster.getChannelURL()}/${(await (await fetch(`${cluster.getChannelURL()}/master.m3u8`)).text()).match(/^sound\/.*/m)[0]}`;
+    const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), directory);
+    t.after(() => edge.stop());
+    const audioURL = `${cluster.getChannelURL(edge.url)}/${(await (await fetch(`${cluster.getChannelURL()}/master.m3u8`)).text()).match(/^sound\/.*/m)[0]}`;
 
     await t.test('no player selects it on a slow link', () => Promise.all([...scriptPlayers, 'native', 'mpv'].map(async (kind) => {
       const proxy = await startSlowProxy(t, cluster.servers[0].url);
@@ -69,7 +72,7 @@ for (const latencyMode of ['standard', 'low']) {
       assert.deepEqual(proxy.paths.filter((requestPath) => /\/sound\/|\/audio\./.test(requestPath)), [], kind);
     })));
 
-    await t.test('players play it by its URL', () => Promise.all(scriptPlayers.map(async (kind) => {
+    await t.test('players play it by its URL, through the edge', () => Promise.all(scriptPlayers.map(async (kind) => {
       const player = await startBrowserPlayer(browser, kind, {url: audioURL, logPath: join(directory, `${kind}-audio.log`)});
       try {
         await cluster.waitForSegments(segmentCount);
@@ -80,6 +83,16 @@ for (const latencyMode of ['standard', 'low']) {
         await player.stop();
       }
     })));
+
+    await t.test("the edge's thumbnail follows the broadcast", async () => {
+      const fetchThumbnail = async () => {
+        const response = await fetch(`${cluster.getChannelURL(edge.url)}/thumbnail.jpg`);
+        assert.deepEqual([response.status, response.headers.get('Content-Type')], [200, 'image/jpeg']);
+        return Buffer.from(await response.arrayBuffer());
+      };
+      const first = await fetchThumbnail();
+      await waitUntil('the picture has changed', 30, async () => !first.equals(await fetchThumbnail()), 0.5);
+    });
 
     await t.test('FFmpeg finds one audio track', async () => {
       const {stdout} = await runProgram('ffprobe', ['-v', 'error', '-show_entries', 'stream=codec_type', '-of', 'json', audioURL]);

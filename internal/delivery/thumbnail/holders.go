@@ -21,7 +21,8 @@ const (
 	// callsPath has its own streams, so that no commit or playlist waits behind a picture.
 	callsPath                     = "/peer/v1/thumbnails/calls"
 	writeProcedure, readProcedure = "write", "read"
-	callTimeout                   = timing.Failure
+	// callTimeout leaves time to ask the second holder before an edge gives up.
+	callTimeout = timing.Failure / 2
 )
 
 // findHolders ranks the eligible servers by rendezvous hashing, so a failure changes only one holder of a channel. The

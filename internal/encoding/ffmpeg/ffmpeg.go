@@ -100,12 +100,12 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	}
 	defer releaseMemory()
 	frames := request.Info.FindFrames(request.Slice)
-	videos, err := e.encodeVideos(ctx, request, source, frames)
+	videos, err := e.encodeWithinMemory(ctx, request, source, frames)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(h264.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
 		// After lost frames, the decoder may never count the refresh as complete. FFmpeg then fails because it gets no picture.
 		lenient := *e
 		lenient.showsAllFrames = true
-		videos, err = lenient.encodeVideos(ctx, request, source, frames)
+		videos, err = lenient.encodeWithinMemory(ctx, request, source, frames)
 	}
 	if err != nil {
 		return nil, err

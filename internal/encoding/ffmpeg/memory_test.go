@@ -79,3 +79,14 @@ func TestLargeSourceRunsOnlyInSpareMemory(t *testing.T) {
 	_, err = large.Encode(ctx, request)
 	require.ErrorContains(t, err, "wait for memory")
 }
+
+func TestBundleWith1080pFitsASlotWithoutSpareMemory(t *testing.T) {
+	t.Parallel()
+	stream := runFFmpeg(t, nil, "-f lavfi -i testsrc2=r=60:s=2560x1440 -refs 3 -bf 2 -frames:v 30 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -f mpegts -")
+	request := buildRequest(t, [][]byte{stream}, 0)
+	request.Outputs = append(media.NewDefaultLadder(), media.Rendition{Width: 1920, Height: 1080, FrameRate: 60, Bitrate: 6_000_000}).Fit(request.Info.Format)
+	e, _ := replaceProgram(t, Options{KeepsPriority: true, SpareMemory: 1, Timeout: 5 * time.Minute}, `ulimit -d 286720; exec ffmpeg "$@"`)
+	results, err := assembleEncoder(e.options, e.scaler).Encode(t.Context(), request) // It validates each result's size and frames.
+	require.NoError(t, err)
+	require.Len(t, results, 5)
+}
