@@ -36,7 +36,7 @@ var (
 	privateRef     = object.Ref{Key: object.Key{Channel: 1, Nonce: 1}, Size: len(privateContent)}
 	privateSegment = "segments/" + string(privateRef.AppendToken(nil)) + ".ts"
 	privateFiles   = []string{
-		"master.m3u8", "source/filled.m3u8", "source/filled.m3u8?_HLS_msn=1", "source/b1-1.0.ts", privateSegment,
+		"master.m3u8", "source/filled.m3u8", "source/filled.m3u8?_HLS_msn=1", "source/filled.m3u8?_HLS_msn=1&_HLS_part=0", "source/b1-1.0.ts", privateSegment,
 		"rewind.m3u8", "r~1/source/filled.m3u8", "r~1/segments/0-source.ts", "r~1/clip.mp4",
 	}
 )
