@@ -59,6 +59,7 @@ type testCluster struct {
 	sequence       int64
 	openJobs       map[job.ID]*testServer // The value is the server that schedules the job.
 	results        map[job.ID]job.Result
+	partResults    []job.PartResult
 	rejectedInputs []job.ID
 }
 
@@ -186,7 +187,10 @@ func (c *testCluster) AcceptResult(_ context.Context, result job.Result) error {
 	return err
 }
 
-func (c *testCluster) AcceptPartResults(context.Context, []job.PartResult) (job.PartReceipt, error) {
+func (c *testCluster) AcceptPartResults(_ context.Context, results []job.PartResult) (job.PartReceipt, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.partResults = append(c.partResults, results...)
 	return job.PartReceipt{}, nil
 }
 
