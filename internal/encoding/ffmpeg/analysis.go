@@ -14,7 +14,7 @@ const (
 	// stillParameters move bits from scrolling text to the keyframes, which stay on the screen.
 	stillParameters = "qcomp=0.3:deadzone-intra=6:ref=2"
 	// A wider search costs almost nothing in a small picture, and gains least in a large one.
-	smallOutputPixels, largeOutputPixels = 320 * 180, 960 * 540
+	smallOutputPixels, mediumOutputPixels, largeOutputPixels = 320 * 180, 640 * 360, 960 * 540
 )
 
 // analysis is how x264 searches the frames of an output.
@@ -36,14 +36,20 @@ func selectAnalysis(plan outputPlan) analysis {
 		a.bFrameSubpixelLevel, a.search, a.partitions = 2, "hex", "i8x8"
 	case isSmall:
 		a = analysis{bFrameCount: 2, subpixelLevel: 3, bFrameSubpixelLevel: 3, search: "hex", partitions: "p8x8,i8x8,i4x4"}
-	case isEconomy:
-		a.bFrameCount, a.subpixelLevel, a.partitions = 0, 1, "i8x8"
-	case mayLoseFlashes(plan):
+	case mayLoseFlashes(plan) && !isEconomy:
 		a.subpixelLevel, a.search = 3, "hex"
+	case isEconomy && isLarge && kind == contentStill:
+		a.subpixelLevel, a.bFrameSubpixelLevel = 0, 0
+	case isEconomy:
+		if a.subpixelLevel, a.partitions = 1, "i8x8"; pixelCount > mediumOutputPixels {
+			a.bFrameCount = 0
+		}
 	case kind == contentStill:
 		a.subpixelLevel = 1
 	case isLarge:
-		a.partitions = "i8x8"
+		a.subpixelLevel = 1
+	case pixelCount <= mediumOutputPixels:
+		a.subpixelLevel, a.search = 3, "hex"
 	}
 	if kind != contentMotion { // Runs of three gain up to 30% of the bitrate.
 		a.bFrameCount = 3

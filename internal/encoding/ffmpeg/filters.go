@@ -100,7 +100,7 @@ func buildSourceFilters(inputFilters string, source media.Format, outputs []medi
 func canReduce(source scale.Size, reductions []resident.Reduction) bool {
 	return source.Width%2 == 0 && source.Height%2 == 0 && !slices.ContainsFunc(reductions, func(r resident.Reduction) bool {
 		target := scale.Size{Width: r.Width, Height: r.Height}
-		return !scale.CanScale(source, target) || !canReduce(target, r.Reductions)
+		return !scale.CanScale(source.Halve(), target.Halve()) || !canReduce(target, r.Reductions)
 	})
 }
 

@@ -233,8 +233,8 @@ func writeProgram(path, text string) error {
 func TestOwnScalerMatchesTheFilter(t *testing.T) {
 	t.Parallel()
 	e := newResidentEncoder(t, Options{KeepsPriority: true})
-	if !scale.CanScale(scale.Size{Width: 2, Height: 2}, scale.Size{Width: 1, Height: 1}) || e.scaler != zimgScaler {
-		t.Skip("the CPU lacks AVX-512, or the libraries lack zscale")
+	if !scale.CanScale(scale.Size{Width: 640, Height: 360}, scale.Size{Width: 426, Height: 240}) || e.scaler != zimgScaler {
+		t.Skip("the CPU lacks AVX2, or the libraries lack zscale")
 	}
 	stream := runFFmpeg(t, nil, "-f lavfi -i mandelbrot=s=640x360:r=60 -frames:v 16 -c:v libx264 -pix_fmt yuv420p -f mpegts -")
 	outputs := []media.Output{{Width: 142, Height: 80, FrameDivisor: 4}, {Width: 284, Height: 160, FrameDivisor: 2}, {Width: 426, Height: 240, FrameDivisor: 1}}

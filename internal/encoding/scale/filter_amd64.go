@@ -2,14 +2,14 @@ package scale
 
 import "golang.org/x/sys/cpu"
 
-var hasInstructions = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VNNI && cpu.X86.HasBMI2
+var hasInstructions = cpu.X86.HasAVX2
 
-// filterColumns sets each sample of target to the weighted sum of its column in the source's rows.
+// filterLines computes a line of target from each pairCount pairs. width is at least stripSize.
 //
 //go:noescape
-func filterColumns(target, source []byte, stride int, pairs []rowPair)
+func filterLines(target, source *Plane, width int, pairs []linePair, pairCount int)
 
-// filterRow fills target from row, of which it reads a vector from each block's start plus 0, 4, 8 and so on for the groups.
+// transpose takes the size of source, which it rounds up to 32 columns and 16 rows.
 //
 //go:noescape
-func filterRow(target, row []byte, blockStarts []int64, tables []byte, blockWidth, groupCount int)
+func transpose(target, source *Plane, width, height int)

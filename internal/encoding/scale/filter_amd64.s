@@ -1,122 +1,166 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// SET_MASK sets K1 to the first count bytes of a vector, or to all. It changes AX and BX.
-#define SET_MASK(count) \
-	MOVQ    $const_vectorSize, BX; \
-	CMPQ    count, BX;             \
-	CMOVQLT count, BX;             \
-	MOVQ    $-1, AX;               \
-	BZHIQ   BX, AX, AX;            \
-	KMOVQ   AX, K1
+// ACCUMULATE adds 32 weighted samples of the lines at AX and BX to two vectors of sums.
+#define ACCUMULATE(offset, low, high) \
+	VMOVDQU    offset(SI)(AX*1), Y4;     \
+	VPUNPCKHBW offset(SI)(BX*1), Y4, Y5; \
+	VPUNPCKLBW offset(SI)(BX*1), Y4, Y4; \
+	VPMADDUBSW Y6, Y4, Y4;               \
+	VPMADDUBSW Y6, Y5, Y5;               \
+	VPADDW     Y4, low, low;             \
+	VPADDW     Y5, high, high
 
-// func filterColumns(target, source []byte, stride int, pairs []rowPair)
-TEXT ·filterColumns(SB), NOSPLIT, $0-80
-	MOVQ  target_base+0(FP), DI
-	MOVQ  target_len+8(FP), DX
-	MOVQ  source_base+24(FP), SI
-	MOVQ  stride+48(FP), R8
-	MOVQ  pairs_base+56(FP), R9
-	MOVQ  pairs_len+64(FP), R10
+#define STORE_SUMS(offset, low, high) \
+	VPSRAW    $7, low, low;   \
+	VPSRAW    $7, high, high; \
+	VPACKSSWB high, low, low; \
+	VPXOR     Y8, low, low;   \
+	VMOVDQU   low, offset(DI)(DX*1)
 
-	// The source is rarely in a cache, and the hardware does not follow several rows. R12 is a filter's height below SI.
-	LEAQ  (R10)(R10*1), R12
-	IMULQ R8, R12
-	ADDQ  SI, R12
+// func filterLines(target, source *Plane, width int, pairs []linePair, pairCount int)
+TEXT ·filterLines(SB), NOSPLIT, $0-56
+	MOVQ   target+0(FP), AX
+	MOVQ   Plane_Samples(AX), DI
+	MOVQ   source+8(FP), R15
+	MOVQ   Plane_Stride(R15), R8
+	MOVQ   Plane_Samples(R15), R15
+	MOVQ   width+16(FP), R13
+	SUBQ   $const_stripSize, R13       // The last column at which a block may start.
+	MOVQ   pairs_base+24(FP), R9
+	MOVQ   pairs_len+32(FP), R14
+	MOVQ   pairCount+48(FP), R10
 
-	// A sum with overshoot fits into a signed word once mid-gray is subtracted. Z6 also rounds it.
+	// A sum with overshoot fits into a signed word once mid-gray is subtracted. Y7 also rounds it.
 	MOVL         $(const_unitWeight/2-128*const_unitWeight), AX
-	VPBROADCASTW AX, Z6
+	VMOVD        AX, X7
+	VPBROADCASTW X7, Y7
 	MOVL         $128, AX
-	VPBROADCASTB AX, Z7
+	VMOVD        AX, X8
+	VPBROADCASTB X8, Y8
 
-column:
-	SET_MASK(DX)
-	VMOVDQA64 Z6, Z0
-	VMOVDQA64 Z6, Z1
-	MOVQ      R9, R11
-	MOVQ      R10, CX
+line:
+	XORL DX, DX
+
+block:
+	// A picture is rarely in a cache, and the hardware does not follow several rows. R12 is a filter's height below SI.
+	LEAQ    (R15)(DX*1), SI
+	MOVQ    R10, R12
+	IMULQ   R8, R12
+	LEAQ    (SI)(R12*2), R12
+	VMOVDQA Y7, Y0
+	VMOVDQA Y7, Y1
+	VMOVDQA Y7, Y2
+	VMOVDQA Y7, Y3
+	MOVQ    R9, R11
+	MOVQ    R10, CX
 
 pair:
-	MOVQ         rowPair_rows(R11), AX
-	MOVQ         rowPair_rows+8(R11), BX
+	MOVL         linePair_lines(R11), AX
+	MOVL         linePair_lines+4(R11), BX
 	IMULQ        R8, AX
 	IMULQ        R8, BX
 	PREFETCHT0   (R12)(BX*1)
-	VPBROADCASTD rowPair_weights(R11), Z5
-	VMOVDQU8.Z   (SI)(AX*1), K1, Z2
-	VMOVDQU8.Z   (SI)(BX*1), K1, Z3
-	VPUNPCKHBW   Z3, Z2, Z4
-	VPUNPCKLBW   Z3, Z2, Z2
-	VPMADDUBSW   Z5, Z2, Z2
-	VPMADDUBSW   Z5, Z4, Z4
-	VPADDW       Z2, Z0, Z0
-	VPADDW       Z4, Z1, Z1
-	ADDQ         $rowPair__size, R11
+	VPBROADCASTD linePair_weights(R11), Y6
+	ACCUMULATE(0, Y0, Y1)
+	ACCUMULATE(32, Y2, Y3)
+	ADDQ         $linePair__size, R11
 	DECQ         CX
 	JNZ          pair
 
-	VPSRAW    $7, Z0, Z0
-	VPSRAW    $7, Z1, Z1
-	VPACKSSWB Z1, Z0, Z0
-	VPXORD    Z7, Z0, Z0
-	VMOVDQU8  Z0, K1, (DI)
-	ADDQ      $const_vectorSize, SI
-	ADDQ      $const_vectorSize, R12
-	ADDQ      $const_vectorSize, DI
-	SUBQ      $const_vectorSize, DX
-	JG        column
-	VZEROUPPER
-	RET
+	STORE_SUMS(0, Y0, Y1)
+	STORE_SUMS(32, Y2, Y3)
 
-// func filterRow(target, row []byte, blockStarts []int64, tables []byte, blockWidth, groupCount int)
-TEXT ·filterRow(SB), NOSPLIT, $0-112
-	MOVQ target_base+0(FP), DI
-	MOVQ target_len+8(FP), DX
-	MOVQ row_base+24(FP), SI
-	MOVQ blockStarts_base+48(FP), R8
-	MOVQ tables_base+72(FP), R9
-	MOVQ blockWidth+96(FP), R10
-	MOVQ groupCount+104(FP), R11
-
-	MOVL         $(const_unitWeight/2), AX
-	VPBROADCASTD AX, Z6
-	VPXORD       Z7, Z7, Z7
-
-block:
-	MOVQ      (R8), R12
-	ADDQ      SI, R12
-	VMOVDQU64 (R9), Z1
-	VMOVDQA64 Z6, Z0
-	MOVQ      R11, CX
-
-group:
-	ADDQ     $const_vectorSize, R9
-	VPERMB   (R12), Z1, Z2
-	VPDPBUSD (R9), Z2, Z0
-	ADDQ     $const_tapsPerGroup, R12
-	DECQ     CX
-	JNZ      group
-
-	VPSRAD    $7, Z0, Z0
-	VPMAXSD   Z7, Z0, Z0
-	VPMOVUSDB Z0, X0
-	CMPQ      DX, $const_laneCount
-	JL        partial
-
-	// The next block overwrites the lanes from blockWidth on.
-	VMOVDQU X0, (DI)
+	// The last block overlaps the previous one.
+	CMPQ    DX, R13
+	JEQ     next
+	ADDQ    $const_stripSize, DX
+	CMPQ    DX, R13
+	CMOVQGT R13, DX
+	JMP     block
 
 next:
-	ADDQ $const_vectorSize, R9
-	ADDQ $8, R8
-	ADDQ R10, DI
-	SUBQ R10, DX
-	JG   block
+	MOVQ target+0(FP), AX
+	ADDQ Plane_Stride(AX), DI
+	MOVQ R11, R9
+	SUBQ R10, R14
+	JG   line
 	VZEROUPPER
 	RET
 
-partial:
-	SET_MASK(DX)
-	VMOVDQU8 X0, K1, (DI)
-	JMP      next
+// LOAD_ROWS interleaves the bytes of the rows at AX, and advances it.
+#define LOAD_ROWS(unpack, result) \
+	VMOVDQU (AX), result;               \
+	unpack  (AX)(R8*1), result, result; \
+	LEAQ    (AX)(R8*2), AX
+
+#define INTERLEAVE(unpackLow, unpackHigh, first, second, low, high) \
+	unpackLow  second, first, low; \
+	unpackHigh second, first, high
+
+// STORE_COLUMNS writes two columns at BX, and two more at 16 lines from there, and advances it.
+#define STORE_COLUMNS(upper, lower) \
+	INTERLEAVE(VPUNPCKLQDQ, VPUNPCKHQDQ, upper, lower, Y8, Y9); \
+	VMOVDQU      X8, (BX);            \
+	VEXTRACTI128 $1, Y8, (BX)(R12*1); \
+	ADDQ         R9, BX;              \
+	VMOVDQU      X9, (BX);            \
+	VEXTRACTI128 $1, Y9, (BX)(R12*1); \
+	ADDQ         R9, BX
+
+// TRANSPOSE_HALF moves 8 of the 16 columns in each lane of the 16 rows at CX.
+#define TRANSPOSE_HALF(unpack) \
+	MOVQ CX, AX;                                         \
+	LOAD_ROWS(unpack, Y0);                               \
+	LOAD_ROWS(unpack, Y1);                               \
+	LOAD_ROWS(unpack, Y2);                               \
+	LOAD_ROWS(unpack, Y3);                               \
+	LOAD_ROWS(unpack, Y4);                               \
+	LOAD_ROWS(unpack, Y5);                               \
+	LOAD_ROWS(unpack, Y6);                               \
+	LOAD_ROWS(unpack, Y7);                               \
+	INTERLEAVE(VPUNPCKLWD, VPUNPCKHWD, Y0, Y1, Y8, Y9);   \
+	INTERLEAVE(VPUNPCKLWD, VPUNPCKHWD, Y2, Y3, Y10, Y11); \
+	INTERLEAVE(VPUNPCKLWD, VPUNPCKHWD, Y4, Y5, Y12, Y13); \
+	INTERLEAVE(VPUNPCKLWD, VPUNPCKHWD, Y6, Y7, Y14, Y15); \
+	INTERLEAVE(VPUNPCKLDQ, VPUNPCKHDQ, Y8, Y10, Y0, Y1);  \
+	INTERLEAVE(VPUNPCKLDQ, VPUNPCKHDQ, Y9, Y11, Y2, Y3);  \
+	INTERLEAVE(VPUNPCKLDQ, VPUNPCKHDQ, Y12, Y14, Y4, Y5); \
+	INTERLEAVE(VPUNPCKLDQ, VPUNPCKHDQ, Y13, Y15, Y6, Y7); \
+	STORE_COLUMNS(Y0, Y4);                               \
+	STORE_COLUMNS(Y1, Y5);                               \
+	STORE_COLUMNS(Y2, Y6);                               \
+	STORE_COLUMNS(Y3, Y7)
+
+// func transpose(target, source *Plane, width, height int)
+TEXT ·transpose(SB), NOSPLIT, $0-32
+	MOVQ target+0(FP), DI
+	MOVQ Plane_Stride(DI), R9
+	MOVQ Plane_Samples(DI), DI
+	MOVQ source+8(FP), SI
+	MOVQ Plane_Stride(SI), R8
+	MOVQ Plane_Samples(SI), SI
+	MOVQ width+16(FP), R10
+	MOVQ height+24(FP), R11
+	MOVQ R9, R12
+	SHLQ $4, R12
+
+columns:
+	MOVQ SI, CX
+	XORL DX, DX
+
+rows:
+	LEAQ (DI)(DX*1), BX
+	TRANSPOSE_HALF(VPUNPCKLBW)
+	TRANSPOSE_HALF(VPUNPCKHBW)
+	MOVQ AX, CX
+	ADDQ $16, DX
+	CMPQ DX, R11
+	JL   rows
+
+	ADDQ $32, SI
+	LEAQ (DI)(R12*2), DI
+	SUBQ $32, R10
+	JG   columns
+	VZEROUPPER
+	RET

@@ -2,9 +2,9 @@
 
 package scale
 
-// Without the instructions no Scaler exists, so the filters are never called.
+// Without the instructions no Scaler exists, so these functions are never called.
 const hasInstructions = false
 
-func filterColumns([]byte, []byte, int, []rowPair) {}
+func filterLines(_, _ *Plane, _ int, _ []linePair, _ int) {}
 
-func filterRow([]byte, []byte, []int64, []byte, int, int) {}
+func transpose(_, _ *Plane, _, _ int) {}

@@ -1,5 +1,7 @@
-// Package scale reduces 8-bit planes with a bicubic filter. It needs AVX-512, and takes a third of the time of zimg,
-// whose pictures it matches within rounding: weights have 7 bits, and the row between its two passes has 8.
+// Package scale reduces 8-bit planes with a bicubic filter. It needs AVX2, and takes half of the time of zimg,
+// whose pictures it matches within rounding: weights have 7 bits, and the samples between its two passes have 8.
+//
+// Both passes filter across lines. For the horizontal one, a strip of rows is transposed while it is in the cache.
 package scale
 
 import (
@@ -12,10 +14,8 @@ const (
 	maxRatio = 16
 	// unitWeight is the sum of the weights of one sample.
 	unitWeight = 128
-	// A vector has vectorSize bytes, or laneCount sums of tapsPerGroup products.
-	vectorSize, laneCount, tapsPerGroup = 64, 16, 4
-	// rowMargin is the number of samples by which the filter can reach beyond an edge.
-	rowMargin = 2*maxRatio + 1
+	// stripSize is the rows of a strip, and the samples that filterLines computes at once.
+	stripSize = 64
 )
 
 // Siting is the horizontal position of a sample within its area.
@@ -41,75 +41,63 @@ type Plane struct {
 
 // Scaler converts planes of one size to another. It is not safe for concurrent use.
 type Scaler struct {
-	source, target Size
-	// The vertical pass has pairCount elements of pairs for each target row, and writes to row after rowMargin.
-	pairs     []rowPair
+	source, target       Size
+	vertical, horizontal filter
+	// rows and columns hold a strip of the source's width, and scaledColumns and scaledRows one of the target's.
+	rows, columns, scaledColumns, scaledRows Plane
+}
+
+// filter has pairCount pairs for each target line.
+type filter struct {
+	pairs     []linePair
 	pairCount int
-	row       []byte
-	// The horizontal pass computes blockWidth samples from each of blockStarts. tables has, for each block, a vector
-	// of indexes relative to that start, and groupCount vectors of weights.
-	blockStarts            []int64
-	tables                 []byte
-	blockWidth, groupCount int
 }
 
-// rowPair is two source rows, whose weights add up to at most unitWeight so that a 16-bit sum does not saturate.
-type rowPair struct {
-	rows    [2]int64
-	weights [4]int8 // Of both rows, twice.
+// linePair is two source lines, whose weights add up to at most unitWeight so that a 16-bit sum does not saturate.
+type linePair struct {
+	lines   [2]uint32
+	weights [4]int8 // Of both lines, twice.
 }
 
-// CanScale reports whether this CPU has the instructions, and both sides shrink by at most a factor of 16.
+// CanScale reports whether this CPU has AVX2, the source is 64 samples wide, and both sides shrink by at most a factor of 16.
 func CanScale(source, target Size) bool {
 	isReduced := func(from, to int) bool { return to > 0 && to < from && from <= maxRatio*to }
-	return hasInstructions && isReduced(source.Width, target.Width) && isReduced(source.Height, target.Height)
+	return hasInstructions && source.Width >= stripSize && isReduced(source.Width, target.Width) && isReduced(source.Height, target.Height)
 }
 
 // New fails unless CanScale is true.
 func New(source, target Size, siting Siting) (*Scaler, error) {
 	if !CanScale(source, target) {
-		return nil, fmt.Errorf("cannot scale %v to %v: expected a CPU with AVX-512 VBMI and VNNI, and ratios above 1 and up to %d", source, target, maxRatio)
+		return nil, fmt.Errorf("cannot scale %v to %v: expected a CPU with AVX2, a width of at least %d, and ratios above 1 and up to %d", source, target, stripSize, maxRatio)
 	}
-	s := &Scaler{source: source, target: target, row: make([]byte, source.Width+2*rowMargin+2*vectorSize)}
-	s.buildRowPairs()
-	s.buildBlocks(siting)
+	s := &Scaler{source: source, target: target, vertical: newFilter(source.Height, target.Height, SitingCenter), horizontal: newFilter(source.Width, target.Width, siting)}
+	s.rows, s.columns = newStrips(source.Width)
+	s.scaledRows, s.scaledColumns = newStrips(target.Width)
 	return s, nil
 }
 
-func (s *Scaler) buildRowPairs() {
-	ratio := float64(s.source.Height) / float64(s.target.Height)
-	s.pairCount = int(math.Ceil(2 * ratio))
-	for y := range s.target.Height {
-		first, weights := computeWeights(y, ratio, SitingCenter, 2*s.pairCount)
-		for tap := range s.pairCount { // Taps that are half the filter apart are never both large.
-			var pair rowPair
-			for side := range pair.rows {
-				index := tap + side*s.pairCount
-				pair.rows[side] = int64(min(max(first+index, 0), s.source.Height-1))
-				pair.weights[side], pair.weights[side+2] = weights[index], weights[index]
-			}
-			s.pairs = append(s.pairs, pair)
-		}
-	}
+// newStrips returns a strip and its transposition. The stride is an odd number of cache lines, so that rows use different sets.
+func newStrips(width int) (rows, columns Plane) {
+	stride := ((width+stripSize-1)/stripSize | 1) * stripSize
+	return Plane{Samples: make([]byte, stride*stripSize), Stride: stride}, Plane{Samples: make([]byte, stride*stripSize), Stride: stripSize}
 }
 
-func (s *Scaler) buildBlocks(siting Siting) {
-	ratio := float64(s.source.Width) / float64(s.target.Width)
-	s.groupCount, s.blockWidth = int(math.Ceil(ratio)), min(laneCount, int((vectorSize-tapsPerGroup)/ratio))
-	for blockX := 0; blockX < s.target.Width; blockX += s.blockWidth {
-		table, start := make([]byte, (1+s.groupCount)*vectorSize), 0
-		for lane := range min(s.blockWidth, s.target.Width-blockX) {
-			first, weights := computeWeights(blockX+lane, ratio, siting, tapsPerGroup*s.groupCount)
-			if lane == 0 {
-				start = first
+func newFilter(sourceCount, targetCount int, siting Siting) filter {
+	ratio := float64(sourceCount) / float64(targetCount)
+	f := filter{pairCount: int(math.Ceil(2 * ratio))}
+	for targetIndex := range targetCount {
+		first, weights := computeWeights(targetIndex, ratio, siting, 2*f.pairCount)
+		for tap := range f.pairCount { // Taps that are half the filter apart are never both large.
+			var pair linePair
+			for side := range pair.lines {
+				index := tap + side*f.pairCount
+				pair.lines[side] = uint32(min(max(first+index, 0), sourceCount-1))
+				pair.weights[side], pair.weights[side+2] = weights[index], weights[index]
 			}
-			for tap, weight := range weights {
-				group, position := tap/tapsPerGroup, lane*tapsPerGroup+tap%tapsPerGroup
-				table[position], table[(1+group)*vectorSize+position] = byte(first-start+tap%tapsPerGroup), byte(weight)
-			}
+			f.pairs = append(f.pairs, pair)
 		}
-		s.blockStarts, s.tables = append(s.blockStarts, int64(rowMargin+start)), append(s.tables, table...)
 	}
+	return f
 }
 
 // computeWeights returns the index of the first source sample of a target sample, and tapCount weights from there.
@@ -146,13 +134,15 @@ func evaluateCubic(distance float64) float64 {
 func (s *Scaler) ScalePlane(target, source Plane) {
 	target.checkSize(s.target)
 	source.checkSize(s.source)
-	left, row, right := s.row[:rowMargin], s.row[rowMargin:][:s.source.Width], s.row[rowMargin+s.source.Width:][:rowMargin]
-	for y := range s.target.Height {
-		filterColumns(row, source.Samples, source.Stride, s.pairs[y*s.pairCount:][:s.pairCount])
-		for index := range 2*s.groupCount + 1 {
-			left[rowMargin-1-index], right[index] = row[0], row[len(row)-1]
+	for top, pairCount := 0, s.vertical.pairCount; top < s.target.Height; top += stripSize {
+		rowCount := min(stripSize, s.target.Height-top)
+		filterLines(&s.rows, &source, s.source.Width, s.vertical.pairs[top*pairCount:][:rowCount*pairCount], pairCount)
+		transpose(&s.columns, &s.rows, s.source.Width, rowCount)
+		filterLines(&s.scaledColumns, &s.columns, stripSize, s.horizontal.pairs, s.horizontal.pairCount)
+		transpose(&s.scaledRows, &s.scaledColumns, rowCount, s.target.Width)
+		for row := range rowCount {
+			copy(target.Samples[(top+row)*target.Stride:][:s.target.Width], s.scaledRows.Samples[row*s.scaledRows.Stride:])
 		}
-		filterRow(target.Samples[y*target.Stride:][:s.target.Width], s.row, s.blockStarts, s.tables, s.blockWidth, s.groupCount)
 	}
 }
 

@@ -13,27 +13,29 @@ import (
 
 func requireInstructions(t testing.TB) {
 	if !hasInstructions {
-		t.Skip("the CPU lacks AVX-512")
+		t.Skip("the CPU lacks AVX2")
 	}
 }
 
-// filterSample is the scalar form of both passes.
-func filterSample(index, sourceLength, targetLength int, siting Siting, getSample func(int) byte) byte {
-	ratio := float64(sourceLength) / float64(targetLength)
-	first, weights := computeWeights(index, ratio, siting, 4*int(math.Ceil(ratio)))
-	sum := unitWeight / 2
-	for tap, weight := range weights {
-		sum += int(weight) * int(getSample(min(max(first+tap, 0), sourceLength-1)))
+// newScalarFilter returns the scalar form of a pass, for one target line.
+func newScalarFilter(index, sourceCount, targetCount int, siting Siting) func(samples []byte, stride int) byte {
+	ratio := float64(sourceCount) / float64(targetCount)
+	first, weights := computeWeights(index, ratio, siting, int(math.Ceil(4*ratio)))
+	return func(samples []byte, stride int) byte {
+		sum := unitWeight / 2
+		for tap, weight := range weights {
+			sum += int(weight) * int(samples[stride*min(max(first+tap, 0), sourceCount-1)])
+		}
+		return byte(min(max(sum>>7, 0), 255))
 	}
-	return byte(min(max(sum>>7, 0), 255))
 }
 
 func TestVectorFiltersEqualScalarOnesAndStayInTheirRows(t *testing.T) {
 	requireInstructions(t)
 	rapid.Check(t, func(t *rapid.T) {
 		const padding = 0xa5
-		target := Size{rapid.IntRange(1, 90).Draw(t, "width"), rapid.IntRange(1, 8).Draw(t, "height")}
-		source := Size{rapid.IntRange(target.Width+1, maxRatio*target.Width).Draw(t, "source width"), rapid.IntRange(target.Height+1, maxRatio*target.Height).Draw(t, "source height")}
+		target := Size{rapid.IntRange(4, 140).Draw(t, "width"), rapid.IntRange(1, 70).Draw(t, "height")}
+		source := Size{rapid.IntRange(max(stripSize, target.Width+1), maxRatio*target.Width).Draw(t, "source width"), rapid.IntRange(target.Height+1, maxRatio*target.Height).Draw(t, "source height")}
 		siting := rapid.SampledFrom([]Siting{SitingCenter, SitingLeft}).Draw(t, "siting")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		input := Plane{Samples: make([]byte, source.Width*source.Height), Stride: source.Width}
@@ -43,18 +45,18 @@ func TestVectorFiltersEqualScalarOnesAndStayInTheirRows(t *testing.T) {
 		actual := Plane{Samples: bytes.Repeat([]byte{padding}, (target.Width+20)*target.Height), Stride: target.Width + 20}
 		expected, row := bytes.Clone(actual.Samples), make([]byte, source.Width)
 		for y := range target.Height {
+			filterColumn := newScalarFilter(y, source.Height, target.Height, SitingCenter)
 			for x := range row {
-				row[x] = filterSample(y, source.Height, target.Height, SitingCenter, func(index int) byte { return input.Samples[index*input.Stride+x] })
+				row[x] = filterColumn(input.Samples[x:], input.Stride)
 			}
 			for x := range target.Width {
-				expected[y*actual.Stride+x] = filterSample(x, source.Width, target.Width, siting, func(index int) byte { return row[index] })
+				expected[y*actual.Stride+x] = newScalarFilter(x, source.Width, target.Width, siting)(row, 1)
 			}
 		}
 		s, err := New(source, target, siting)
 		require.NoError(t, err)
 		s.ScalePlane(actual, input)
 		require.Equal(t, expected, actual.Samples)
-		require.LessOrEqual(t, int(s.blockStarts[len(s.blockStarts)-1])+tapsPerGroup*s.groupCount+vectorSize, len(s.row))
 	})
 }
 
