@@ -81,6 +81,7 @@ type session struct {
 	hasFrame    atomic.Bool   // A frame has arrived, not only parameter sets.
 	isBlocked   atomic.Bool   // The session waits for the cluster, so silence is not the publisher's fault.
 	isClaiming  atomic.Bool   // The first segment has been cut.
+	isStandby   atomic.Bool   // It waits for its turn, and discards its older segments.
 	isConfirmed atomic.Bool   // The client was connected after the commit of the session.
 	isReplaced  atomic.Bool   // The owner has answered timeline.VerdictYield.
 	// reportedCount is frameCount, or countArrivedPackets, at the latest periodic report. Service.mutex guards it.
@@ -105,6 +106,8 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 	options := segmenter.Options{OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious, GetTime: monotonic.Now}
 	if opened.isCommitted && opened.latencyMode == channel.LatencyLow {
 		options.OnPart, opened.parts.hasNewest = opened.offerPart, make(chan struct{}, 1)
+		// A standby starts with its newest complete segment. Stock players stay behind by all that this repeats.
+		options.NeedsShortSegments = opened.isStandby.Load
 	}
 	if opened.segmenter, err = segmenter.New(options); err != nil {
 		return nil, err

@@ -67,7 +67,7 @@ func (s *session) startBroadcast() error {
 
 // waitForTurn returns nil once the buffer's first segment continues the channel's timestamps, and may be saved.
 func (s *session) waitForTurn(buffer *standbyBuffer) error {
-	isStandby := false
+	defer s.isStandby.Store(false)
 	for claimCount := 0; ; claimCount++ {
 		if claimCount >= confirmationClaimCount {
 			s.confirmConnection()
@@ -91,10 +91,10 @@ func (s *session) waitForTurn(buffer *standbyBuffer) error {
 			if s.isTakeover && claimCount >= confirmationClaimCount {
 				return errTakeoverOutdated
 			}
-			if !isStandby && !s.isTakeover {
+			if wasStandby := s.isStandby.Swap(true); !wasStandby && !s.isTakeover {
 				s.logger.Info("publisher waits as a standby, because another is live")
 			}
-			if isStandby = true; !s.isTakeover {
+			if !s.isTakeover {
 				interval = timeline.ReportInterval
 			}
 			if err := s.discardOldSegments(buffer); err != nil {

@@ -28,6 +28,8 @@ const (
 var (
 	partTargetTicks = media.ConvertToTicks(media.PartTargetDuration)
 	minPartTicks    = partTargetTicks * 85 / 100
+	// minShortSegmentTicks is about the time that a standby's takeover takes, which its newest segment must make up for.
+	minShortSegmentTicks = media.ConvertToTicks(1900 * time.Millisecond)
 	// longGOPMemoryTicks is for how long a GOP that exceeded a segment turns parts off.
 	longGOPMemoryTicks = media.ConvertToTicks(time.Minute)
 )
@@ -184,6 +186,7 @@ func (s *Segmenter) endsSegmentWithParts(first, newest *queuedFrame) bool {
 	// Jumps in quick succession share a discontinuity.
 	isNewJump := newest.followsJump && (first.role != startsFirstPart || !first.followsJump || elapsedTicks >= minGapTicks)
 	isDue := elapsedTicks >= minKeyframeCutTicks || elapsedTicks >= second && elapsedTicks+s.parts.gops.estimateInterval() > maxSegmentTicks
+	isDue = isDue || elapsedTicks >= minShortSegmentTicks && s.options.NeedsShortSegments != nil && s.options.NeedsShortSegments()
 	return isDue || isNewJump || !isSameFormat(first.parameters.format, newest.parameters.format)
 }
 

@@ -138,6 +138,16 @@ func TestPartsPauseForAMinuteAfterALongGOP(t *testing.T) {
 	require.Equal(t, []int{8, 8}, counts[len(counts)-3:len(counts)-1])
 }
 
+func TestPartsOfAStandbyFormSegmentsOfTwoSeconds(t *testing.T) {
+	checked := newCheckedSegmenter(t)
+	checked.needsShortSegments = true
+	require.NoError(t, checked.writeVideo(0, 30*7, 30))
+	checked.needsShortSegments = false
+	require.NoError(t, checked.writeVideo(7*second, 30*7, 30))
+	require.NoError(t, checked.Flush())
+	require.Equal(t, []int{4, 4, 4, 8, 8}, checked.listPartCounts())
+}
+
 func TestPartsEndAtALowFrameRate(t *testing.T) {
 	checked := newCheckedSegmenter(t)
 	for index := range int64(100) {

@@ -78,6 +78,8 @@ type Options struct {
 	OnPart func(Segment)
 	// NeedsParts, if set, is asked at the start of each segment whether OnPart applies to it.
 	NeedsParts func() bool
+	// NeedsShortSegments, if set, is asked at each keyframe of a segment with parts whether that should end after about 2 s.
+	NeedsShortSegments func() bool
 	// GetBuffer, if set, supplies the memory to which each Segment.Data is appended.
 	GetBuffer func() []byte
 	// FindPrevious, if set, is called before the first segment. It may return a broadcast to continue.

@@ -27,16 +27,17 @@ const (
 // checkedSegmenter verifies the package's invariants on every segment.
 type checkedSegmenter struct {
 	*segmenter.Segmenter
-	segments []segmenter.Segment
-	streams  []mpegts.Stream
-	now      time.Duration // The real time.
-	open     segmenter.Segment
+	needsShortSegments bool
+	segments           []segmenter.Segment
+	streams            []mpegts.Stream
+	now                time.Duration // The real time.
+	open               segmenter.Segment
 }
 
 func newCheckedSegmenter(t *testing.T) *checkedSegmenter {
 	checked := &checkedSegmenter{}
 	var err error
-	checked.Segmenter, err = segmenter.New(segmenter.Options{GetTime: func() time.Duration { return checked.now }, OnPart: checked.selectPartHandler(t), OnSegment: func(segment segmenter.Segment) error {
+	checked.Segmenter, err = segmenter.New(segmenter.Options{GetTime: func() time.Duration { return checked.now }, OnPart: checked.selectPartHandler(t), NeedsShortSegments: func() bool { return checked.needsShortSegments }, OnSegment: func(segment segmenter.Segment) error {
 		checked.checkParts(t, segment)
 		info := segment.Info
 		inspection, err := mpegts.Inspect(segment.Data, info.Duration)
