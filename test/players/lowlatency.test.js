@@ -71,6 +71,21 @@ runWatchCases('low latency', {
     }));
   },
 
+  /** Viewers join at each phase of a segment with B-frames, and so some before its first picture. The last sees the end. */
+  async 'parts-joins'({cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    const broadcaster = cluster.startBroadcaster(await prepareSmallSource());
+    await cluster.waitForSegments(3);
+    const viewer = await openPage('viewer');
+    for (let count = 0; count < 80; count++) {
+      await sleepSeconds((count * 0.05 - getUnixTime()) % 1 + 1);
+      await viewer.page.reload();
+      await viewer.page.getByText(/^Live$/).waitFor({timeout: 5000});
+    }
+    broadcaster.kill('SIGINT');
+    await viewer.page.getByText('The broadcast has ended').waitFor({timeout: 10_000});
+  },
+
   /** The broadcaster is killed while a standby waits. The page returns to its delay, behind the standby. */
   async 'parts-standby'({t, cluster, openPage, startFastCluster}) {
     await startFastCluster(lowLatency);

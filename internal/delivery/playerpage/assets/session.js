@@ -2,13 +2,14 @@
 // discontinuity, which Media Source Extensions cannot follow, so the player starts another session there.
 import {applyToken} from './address.js';
 import {clipPlaylist, formatPlaylist, parsePlaylist} from './playlist.js';
-import {isBuffered, startPlayback, Stream} from './stream.js';
+import {listBufferedRanges, startPlayback, Stream} from './stream.js';
 import {getTime, startupSeconds} from './timeline.js';
 
 /** After a pause that leaves it further behind its target, playback does not catch up by itself. */
 const maxCatchUpSeconds = 5;
 /** Further ahead of its target, as when a broadcast loses its parts, playback waits once instead of stalling repeatedly. */
 const maxLeadSeconds = 2;
+const maxHoleSeconds = 1;
 const toleranceSeconds = 0.15;
 const maxRateChange = 0.1;
 /** How long the picture may stand still although later media has arrived. */
@@ -127,7 +128,8 @@ export class LiveSession extends Stream {
   /** Returns false if position is neither buffered nor in this session's playlists. */
   seek(position) {
     const time = position - this.#origin, details = this.hls.latestLevelDetails;
-    if (this.isOver() || !(isBuffered(this.video, time) || time >= details?.fragmentStart && time < details.edge)) return false;
+    const isBuffered = listBufferedRanges(this.video).some(({start, end}) => time >= start && time < end);
+    if (this.isOver() || !(isBuffered || time >= details?.fragmentStart && time < details.edge)) return false;
     this.isShifted = true;
     this.video.currentTime = time;
     return true;
@@ -136,12 +138,11 @@ export class LiveSession extends Stream {
   /** Steers toward the target position, and detects the session's end. The player calls it several times a second. */
   update() {
     const {video, timeline} = this;
+    this.#completeSeek();
     if (video.paused || video.playbackRate === 0 || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
     const isMediaGone = timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
     const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#bufferedSequence > this.#getSequence() + 1);
-    // A stall leaves the last frames unplayed. They would show briefly once the end of the run is known.
-    const details = this.hls.latestLevelDetails, isAtEnd = details?.live === false && !video.paused && details.edge - video.currentTime < startupSeconds;
-    if (video.ended || isAtEnd) this.#finish(details.endSN + 1);
+    if (video.ended || this.#isAtEnd()) this.#finish(this.hls.latestLevelDetails.endSN + 1);
     else if (video.error) this.#finish(this.#getSequence() + 1);
     else if (isStuck) this.#finish(this.#getSequence());
 
@@ -153,6 +154,22 @@ export class LiveSession extends Stream {
     }
     const rate = this.#chooseRate(lag);
     if (video.playbackRate !== rate) video.playbackRate = rate;
+  }
+
+  /**
+   * The element may never end: hls.js loads no parts that were listed together with the end tag. And a stall
+   * leaves the last frames unplayed, which would show briefly once the end is known.
+   */
+  #isAtEnd() {
+    const {latestLevelDetails: details, mainForwardBufferInfo: buffer, inFlightFragments} = this.hls;
+    return details?.live === false && !this.video.paused && !this.video.seeking && this.#bufferedSequence === details.endSN
+      && buffer?.len < startupSeconds && ['IDLE', 'ENDED'].includes(inFlightFragments.main.state);
+  }
+
+  /** With B-frames, a segment's first picture is after its start. A seek between them would wait for ever. */
+  #completeSeek() {
+    const {video} = this, nextStart = listBufferedRanges(video).find(({end}) => end > video.currentTime)?.start;
+    if (video.seeking && nextStart > video.currentTime && nextStart < video.currentTime + maxHoleSeconds) video.currentTime = nextStart + 0.001;
   }
 
   #chooseRate(lag) {

@@ -4,7 +4,7 @@ import {getVariantID, parseVariants} from './playlist.js';
 
 /** The buffer plays on through a lost connection or a server's failure, so only a refusal is final. */
 function createLoadPolicy(firstByteTimeoutSeconds) {
-  const retry = {maxNumRetry: Infinity, retryDelayMs: 100, maxRetryDelayMs: 1000};
+  const retry = {maxNumRetry: Infinity, retryDelayMs: 100, maxRetryDelayMs: 500};
   const shouldRetry = (_config, _count, _isTimeout, response) => !(response?.code >= 400 && response.code < 500);
   return {default: {maxTimeToFirstByteMs: firstByteTimeoutSeconds * 1000, maxLoadTimeMs: 20_000, timeoutRetry: retry, errorRetry: {...retry, shouldRetry}}};
 }
@@ -26,8 +26,8 @@ export function startPlayback(video, {isPaused}) {
   if (!isPaused) video.play().catch(() => {}); // If autoplay is refused, the controls remain.
 }
 
-export function isBuffered({buffered}, time) {
-  return Array.from({length: buffered.length}).some((_, index) => time >= buffered.start(index) && time < buffered.end(index));
+export function listBufferedRanges({buffered}) {
+  return Array.from({length: buffered.length}, (_, index) => ({start: buffered.start(index), end: buffered.end(index)}));
 }
 
 export class Stream {
