@@ -324,7 +324,7 @@ paths:
       operationId: deleteRecording
       tags: [recordings]
       summary: Delete a recording with the clips that were cut from it, a clip, or evidence
-      description: Every server hides it at once. Its files are purged after 24 hours, and until then the request can be repeated.
+      description: Every server hides it at once. Its files are purged after 24 hours, and until then the request can be repeated. If it is in progress, the next segment starts another recording.
       responses:
         "204": {description: It is deleted.}
         default: {$ref: "#/components/responses/Error"}
@@ -1421,7 +1421,7 @@ components:
         withdrawn: {type: boolean, description: A ban has hidden it from viewers for good. Absent if false.}
         recording: {type: string, description: The recording that a clip was cut from.}
         playlist_url: {type: string, description: "Absent for evidence. While recording, it is the rewindable live stream."}
-        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic. That of evidence needs an admin token."}
+        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic. That of evidence needs an admin token. If the sample rate or channel count changes, each has its own audio track, the newest first."}
         export_url: {type: string, description: "The source as MPEG-TS, for admins."}
     Backup:
       type: object

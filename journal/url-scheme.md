@@ -14,7 +14,7 @@ low-latency parts will each want something in the URL too. URLs are cached and e
 | `t~TOKEN/` before any path | A playback token. Every URI in a playlist is relative and climbs at most one level, so it inherits the token. An edge removes the element for its cache key. No rendition's name has a tilde. |
 | `segments/hA-B.OBJECT.ts` | Not needed: an edge [routes by the token's first characters](edge-timeouts.md). |
 | `RENDITION/bN-SEQUENCE.PART.ts` | A part, named before its bytes exist, as a preload hint needs. N makes it unique for all time. |
-| `r~ID/` before any path | A recording or clip |
+| `r~ID/` before any path | A [recording or clip](recording.md) |
 
 **Where the broadcast goes.**
 

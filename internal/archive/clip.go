@@ -142,7 +142,7 @@ func newBannedError(name string) error {
 	return fmt.Errorf("%w: channel %q is banned; export its evidence instead", ErrConflict, name)
 }
 
-// selectLiveWindow also returns the recording that has the newest segment, or 0.
+// selectLiveWindow also returns the recording that has the newest segment, or 0 if none or a deleted one does.
 func (s *Service) selectLiveWindow(ctx context.Context, target *channel.Channel) (selection, recording.ID, error) {
 	reply, err := s.options.Owners.ReadRecordings(ctx, recording.Query{Channel: target.ID, NeedsRecents: true})
 	if err != nil {
@@ -157,6 +157,11 @@ func (s *Service) selectLiveWindow(ctx context.Context, target *channel.Channel)
 	}
 	if len(selected.Entries) == 0 {
 		return selected, 0, fmt.Errorf("%w: channel %q is offline; name a recording to cut the clip from", ErrConflict, target.Name)
+	}
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return selected, 0, err
+	} else if parent := s.catalog.FindItem(reply.Recording.ID); parent != nil && parent.DeletedAt != 0 {
+		return selected, 0, nil
 	}
 	return selected, reply.Recording.ID, nil
 }

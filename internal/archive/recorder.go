@@ -24,6 +24,8 @@ const (
 	// find the uploads that no page has, or repeat them, so it is well below the 69 s for which any segment is stored.
 	checkpointInterval = 3 * timing.Session
 	retryDelay         = timing.Failure
+	// maxYield is how long an upload leaves a saturated server to the live channels. After that, they shed renditions for it.
+	maxYield = 3 * timing.Session / 2
 )
 
 var errStorageFull = errors.New("the archive fails, and the spool is full")
@@ -149,10 +151,12 @@ func (r *recorder) advance(state recording.Recording, isBanned bool) {
 			r.group.Go(func() { r.uploadSegment(&segment, u) })
 		}
 	}
-	switch {
+	switch item := r.catalog.FindItem(state.ID); {
 	case !isIdle:
+	case item != nil && item.DeletedAt != 0 && state.EndSequence == 0:
+		r.submitChange(recording.Change{Kind: recording.ChangeCut})
+		r.submitted = r.page // The change may have replaced that of a page.
 	case r.isReady:
-		item := r.catalog.FindItem(state.ID)
 		r.submitChange(recording.Change{Kind: recording.ChangeFinish, IsAnnounced: item != nil && item.IsListed() && !item.IsWithdrawn})
 	case state.IsIndexed():
 		r.startStep(func() error { return r.markReady(state, isBanned) })
@@ -238,6 +242,11 @@ func (r *recorder) uploadSegment(segment *recording.Segment, u *upload) {
 	for index, track := range segment.Tracks {
 		if track.HasFile() && (segment.Sequence >= r.inheritedSequence || !r.isStored(formatFileKey(&r.item, segment.Sequence, track.Name))) {
 			remaining = append(remaining, index)
+		}
+	}
+	for deadline := monotonic.Now() + maxYield; r.options.IsSaturated() && monotonic.Now() < deadline; {
+		if !monotonic.Sleep(r.ctx, pollInterval) {
+			return
 		}
 	}
 	for len(remaining) > 0 {

@@ -87,6 +87,7 @@ type Options struct {
 	Live        LiveStore
 	Registry    Registry
 	IsExpired   func(object.Key) bool // In the live store.
+	IsSaturated func() bool           // Requests queue for this server's CPU, disk or link.
 	GetRevision func() int64
 	Format      *wire.Format
 	PeerClient  *http.Client

@@ -41,7 +41,7 @@ type storage struct {
 	metrics *metrics
 	logger  *slog.Logger
 
-	// failure is the error of the latest upload, or nil. While it is set, new files go to the spool at once.
+	// failure is the error of a request since the last successful upload, or nil. While it is set, the spool is asked first.
 	failure atomic.Pointer[string]
 	// spoolRetryAt is a value of monotonic.Now, or nil.
 	spoolRetryAt atomic.Pointer[time.Duration]
@@ -64,12 +64,18 @@ func (s *storage) putInBucket(ctx context.Context, key string, data []byte) erro
 	switch {
 	case err == nil:
 		if s.metrics.archivedBytes.Add(float64(len(data))); s.failure.Swap(nil) != nil {
-			s.logger.Info("uploads to the archive succeed again")
+			s.logger.Info("requests to the archive succeed again")
 		}
-	case ctx.Err() == nil && s.failure.Swap(new(err.Error())) == nil:
-		s.logger.Warn("an upload to the archive failed; using the spool", "error", err)
+	case ctx.Err() == nil:
+		s.recordFailure(err)
 	}
 	return err
+}
+
+func (s *storage) recordFailure(err error) {
+	if s.failure.Swap(new(err.Error())) == nil {
+		s.logger.Warn("a request to the archive failed; using the spool", "error", err)
+	}
 }
 
 // putMode says how a file is stored.
@@ -123,34 +129,47 @@ func (f openedFile) Close() error {
 
 // openFile returns the bytes of a file from offset on, and their number. It asks the bucket last,
 // where a file may have moved meanwhile. The error wraps ErrNotFound or errUnavailable.
-func (s *storage) openFile(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
-	sources := []func(context.Context, string, int64) (io.ReadCloser, int64, error){s.spool.Open}
-	if s.bucket != nil {
-		sources = append(sources, s.bucket.Open)
+func (s *storage) openFile(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error) {
+	bucketErr := bucket.ErrNotFound
+	openBucket := func() {
+		if body, size, bucketErr = openWithTimeout(ctx, s.bucket.Open, key, offset); bucketErr != nil && !errors.Is(bucketErr, bucket.ErrNotFound) && ctx.Err() == nil {
+			s.recordFailure(bucketErr)
+		}
 	}
 	if s.isBucketHealthy() {
-		sources = append(sources[1:], sources...)
-	}
-	var failure error
-	for index, open := range sources {
-		if index == 2 && failure != nil {
-			break
-		}
-		openCtx, cancel := context.WithCancel(ctx)
-		timer := time.AfterFunc(requestTimeout, cancel)
-		body, size, err := open(openCtx, key, offset)
-		if timer.Stop(); err == nil {
-			return openedFile{body, cancel}, size, nil
-		}
-		if cancel(); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, spool.ErrNotFound) {
-			failure = err
+		if openBucket(); bucketErr == nil {
+			return body, size, nil
 		}
 	}
-	if failure == nil {
+	if body, size, err = openWithTimeout(ctx, s.spool.Open, key, offset); err == nil {
+		return body, size, nil
+	}
+	if s.bucket != nil && errors.Is(bucketErr, bucket.ErrNotFound) {
+		openBucket()
+	}
+	switch {
+	case bucketErr == nil:
+		return body, size, nil
+	case errors.Is(bucketErr, bucket.ErrNotFound) && errors.Is(err, spool.ErrNotFound):
 		return nil, 0, fmt.Errorf("%w: the archive has no file %s", ErrNotFound, key)
 	}
-	s.logger.Debug("reading from the archive failed", "key", key, "error", failure)
+	s.logger.Debug("reading from the archive failed", "key", key, "error", errors.Join(bucketErr, err))
 	return nil, 0, errUnavailable
+}
+
+// openWithTimeout bounds the time until the response, but not that of reading it.
+func openWithTimeout(ctx context.Context, open func(context.Context, string, int64) (io.ReadCloser, int64, error), key string, offset int64) (io.ReadCloser, int64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(requestTimeout, cancel)
+	body, size, err := open(ctx, key, offset)
+	if !timer.Stop() && err != nil {
+		err = fmt.Errorf("no response for %s within %v", key, requestTimeout)
+	}
+	if err != nil {
+		cancel()
+		return nil, 0, err
+	}
+	return openedFile{body, cancel}, size, nil
 }
 
 func (s *storage) readFile(ctx context.Context, key string) ([]byte, error) {
@@ -189,7 +208,7 @@ func (s *Service) runSpoolUploads(ctx context.Context) {
 			_ = id.UnmarshalText([]byte(path.Base(path.Dir(key)))) // No item has ID 0.
 			if item := s.catalog.FindItem(id); item == nil || item.State == catalog.StatePurging {
 				_ = s.options.Spool.RemoveLocal(key) // The next start finds a file that remains.
-			} else if s.storage.isBucketHealthy() && ctx.Err() == nil {
+			} else if s.storage.isBucketHealthy() && !s.options.IsSaturated() && ctx.Err() == nil {
 				group.Go(func() error { return s.storage.uploadSpooledFile(ctx, key) })
 			}
 		}

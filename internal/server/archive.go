@@ -22,7 +22,8 @@ func (s *server) buildArchive() (err error) {
 		GetRetention: func() time.Duration { return time.Duration(s.getSettings().Archive.RetentionDays) * day },
 		// An MP4 file is built from a copy of the source, so clips take at most half of the heap.
 		MaxUploadBytes: s.capacity.bufferBytes / 8, MaxClipBytes: min(maxClipBytes, s.capacity.heapBytes/4),
-		Store: s.metadata, Membership: s.membership, Shards: s.shards, Owners: s.router, Registry: s.registry,
+		IsSaturated: func() bool { return s.getBottleneck() != "" },
+		Store:       s.metadata, Membership: s.membership, Shards: s.shards, Owners: s.router, Registry: s.registry,
 		Format: &s.format, IsExpired: s.replica.IsExpired, GetRevision: s.membership.GetRevision, PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
 	}
 	if s.config.Archive.URL != "" && !s.config.MetadataOnly {

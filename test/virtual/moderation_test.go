@@ -101,7 +101,7 @@ func TestDeletionHidesMediaAtOnce(t *testing.T) {
 		a.startBroadcast("first", 2)()
 		first := a.waitUntilReady(catalog.KindRecording, 1)[0]
 		finish := a.startBroadcast("second", 4)
-		time.Sleep(7 * time.Second)
+		time.Sleep(6 * time.Second)
 		live := a.listItems(catalog.KindRecording)[0]
 		clip, err := a.Admin.CreateClip(t.Context(), "news", archive.ClipRequest{DurationSeconds: 30})
 		require.NoError(t, err)
@@ -113,10 +113,14 @@ func TestDeletionHidesMediaAtOnce(t *testing.T) {
 			require.NoError(t, a.Admin.DeleteRecording(t.Context(), live.ID))
 			requireStatusEverywhere(a.Cluster, http.StatusNotFound, paths...)
 		}
+		later, err := a.Admin.CreateClip(t.Context(), "news", archive.ClipRequest{DurationSeconds: 4})
+		require.NoError(t, err)
 		finish()
 		time.Sleep(10 * time.Second)
-		require.Equal(t, []archive.Summary{first}, a.listItems(catalog.KindRecording))
-		require.Empty(t, a.listItems(catalog.KindClip))
+		items := a.waitUntilReady(catalog.KindRecording, 2)
+		a.requireSources(items[0], a.saved[4:])
+		require.Equal(t, first, items[1])
+		require.Equal(t, []archive.Summary{later}, a.listItems(catalog.KindClip))
 		require.NotEmpty(t, a.s3.ListKeys(live.ID), "files stay for a day")
 		require.Equal(t, http.StatusNotFound, httpapi.GetErrorStatus(a.Admin.DeleteRecording(t.Context(), "0123456789abcdef")))
 

@@ -30,6 +30,7 @@ const (
 	changeStop   ChangeKind = 2 // Ends a recording before Sequence.
 	ChangePage   ChangeKind = 3 // Commits the Page that starts at Sequence. It and its files are durable.
 	ChangeFinish ChangeKind = 4 // Removes an indexed recording, which the catalog has as ready.
+	ChangeCut    ChangeKind = 5 // Ends a recording after the newest saved segment. The next one starts another.
 )
 
 // Change is the payload of a record of timeline.KindRecording.
@@ -146,6 +147,8 @@ func (l *Log) applyChange(c *timeline.Channel, change Change) {
 	case r == nil:
 	case change.Kind == changeStop && r.EndSequence == 0:
 		r.EndSequence = change.Sequence
+	case change.Kind == ChangeCut && r.EndSequence == 0:
+		r.EndSequence = c.GetNextSequence()
 	case change.Kind == ChangePage:
 		r.applyPage(change.Sequence, change.Page)
 	case change.Kind == ChangeFinish && r.IsIndexed():

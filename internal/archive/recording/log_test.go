@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,8 +29,9 @@ type owner struct {
 	index      int64
 	isRecorded bool
 	// expected has, by sequence number, the segments that were saved while isRecorded was set.
-	expected map[int64]bool
-	finished []Recording
+	expected       map[int64]bool
+	finished       []Recording
+	encodedRecords [][]byte
 }
 
 func newOwner(t require.TestingT) *owner {
@@ -55,6 +57,7 @@ func (o *owner) commit(records []timeline.Record, changes ...Change) {
 	}
 	o.revision++
 	for _, record := range records {
+		o.encodedRecords = append(o.encodedRecords, wire.Append(nil, wire.LatestVersion, &record))
 		require.NoError(o.t, o.log.Apply(o.timeline, &record, timeline.Commit{Revision: o.revision, SentAt: o.now, ConfirmedAt: o.now}))
 	}
 }
@@ -122,6 +125,11 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 			"end":       func(*rapid.T) { o.endBroadcast() },
 			"wait":      func(t *rapid.T) { o.wait(time.Duration(rapid.IntRange(1, 50).Draw(t, "seconds")) * time.Second) },
 			"switch":    func(*rapid.T) { o.isRecorded = !o.isRecorded },
+			"cut": func(*rapid.T) {
+				if open := o.log.FindRecording(0); open != nil {
+					o.commit(nil, Change{Kind: ChangeCut, Recording: open.ID})
+				}
+			},
 			"take over": func(*rapid.T) { o.takeOver() },
 			"archive":   func(*rapid.T) { o.archiveAll() },
 		})
@@ -197,4 +205,32 @@ func TestPageAndPlaylists(t *testing.T) {
 	require.Regexp(t, `\nr/source/filled.m3u8\n.*\nr/high/filled.m3u8\n.*CODECS="mp4a.40.2".*\nr/sound/filled.m3u8\n$`, string(playlist.RenderMultivariant("r/", false)))
 	playlist.Entries[3].IsDependent = true
 	require.NotRegexp(t, "source|sound", string(playlist.RenderMultivariant("", true)))
+}
+
+// BenchmarkReplay shows what following an unrecorded channel adds to a takeover, which replays about ten segments of each.
+func BenchmarkReplay(b *testing.B) {
+	o := newOwner(b)
+	o.isRecorded = false
+	for range 10 {
+		o.saveSegment()
+	}
+	for name, follows := range map[string]bool{"timeline": false, "with log": true} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				c, log := timeline.NewChannel(o.settings, 1), new(Log)
+				for _, encoded := range o.encodedRecords {
+					var record timeline.Record
+					err := wire.Decode(encoded, wire.LatestVersion, &record)
+					if follows {
+						err = errors.Join(err, log.Apply(c, &record, timeline.Commit{}))
+					} else {
+						err = errors.Join(err, c.Apply(&record, timeline.Commit{}))
+					}
+					if err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+		})
+	}
 }

@@ -27,7 +27,7 @@ type Segment struct {
 }
 
 // Join returns the file. It modifies the segments' timestamps. Parameter sets stay in the frames, so the picture's
-// size may change. An audio track has one configuration, so audio with another than the first is left out.
+// size may change. An audio track has one sample rate and channel count, so each gets its own track, the newest first.
 func Join(segments []Segment) ([]byte, error) {
 	video, audio := joinSamples(segments)
 	if len(video) == 0 {
@@ -44,8 +44,15 @@ func Join(segments []Segment) ([]byte, error) {
 		return nil, err
 	}
 	presentation := pmp4.Presentation{Tracks: []*pmp4.Track{videoTrack}}
-	if audioTrack := buildAudioTrack(audio, startPTS); audioTrack != nil {
-		presentation.Tracks = append(presentation.Tracks, audioTrack)
+	var configs []aac.AudioConfig
+	for _, frame := range slices.Backward(audio) {
+		if config := aac.GetAudioConfig(frame.Data); !slices.Contains(configs, config) {
+			configs = append(configs, config)
+			if track := buildAudioTrack(audio, config, startPTS); track != nil {
+				presentation.Tracks = append(presentation.Tracks, track)
+				track.ID = len(presentation.Tracks)
+			}
+		}
 	}
 	const indexBytesPerSample = 32
 	var file bytes.Buffer
@@ -130,21 +137,20 @@ func buildVideoTrack(frames []media.Sample, startPTS int64) (*pmp4.Track, error)
 	return track, nil
 }
 
-// buildAudioTrack returns nil without audio. A gap lengthens the frame before it, and a frame that overlaps others is dropped.
-func buildAudioTrack(frames []media.Sample, startPTS int64) (track *pmp4.Track) {
-	var config aac.AudioConfig
+// buildAudioTrack returns nil without a valid frame that has config. A gap lengthens the frame before it, and a frame that overlaps others is dropped.
+func buildAudioTrack(frames []media.Sample, config aac.AudioConfig, startPTS int64) (track *pmp4.Track) {
 	var nextPosition int64 // In samples since startPTS.
 	for _, frame := range frames {
 		var packets mpeg4audio.ADTSPackets
-		if packets.Unmarshal(frame.Data) != nil || len(packets) != 1 || track != nil && aac.GetAudioConfig(frame.Data) != config {
+		if aac.GetAudioConfig(frame.Data) != config || packets.Unmarshal(frame.Data) != nil || len(packets) != 1 {
 			continue
 		}
 		packet := packets[0]
 		position := (frame.PTS - startPTS) * int64(packet.SampleRate) / media.TicksPerSecond
 		switch gap := position - nextPosition; {
 		case track == nil:
-			config, nextPosition = aac.GetAudioConfig(frame.Data), position
-			track = &pmp4.Track{ID: 2, TimeScale: uint32(packet.SampleRate), TimeOffset: int32(position), Codec: &codecs.MPEG4Audio{
+			nextPosition = position
+			track = &pmp4.Track{TimeScale: uint32(packet.SampleRate), TimeOffset: int32(position), Codec: &codecs.MPEG4Audio{
 				Config: mpeg4audio.AudioSpecificConfig{Type: packet.Type, SampleRate: packet.SampleRate, ChannelConfig: packet.ChannelConfig},
 			}}
 		case gap <= -mpeg4audio.SamplesPerAccessUnit:

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +79,21 @@ func TestFFmpegDecodesTheSamePicturesAcrossAChangeOfSize(t *testing.T) {
 	require.Len(t, expected, 60)
 	require.Equal(t, expected, listHashes(mpegtstest.RunFFmpeg(t, nil, "-i "+path+hashFrames)))
 	require.InDelta(t, 2*44_100*2, len(mpegtstest.RunFFmpeg(t, nil, "-i "+path+" -map 0:a -f s16le -")), 8*1024)
+}
+
+func TestEachAudioConfigurationGetsATrack(t *testing.T) {
+	segments := []Segment{newSegment(t, 0, true), newSegment(t, 0, true)}
+	segments[1].Discontinuity = true
+	for _, frame := range segments[1].Audio {
+		frame.Data[3] ^= 0xc0 // The channel configuration changes from 2 to 1.
+	}
+	file, err := Join(segments)
+	require.NoError(t, err)
+	var presentation pmp4.Presentation
+	require.NoError(t, presentation.Unmarshal(bytes.NewReader(file)))
+	require.Len(t, presentation.Tracks, 3)
+	for index, track := range presentation.Tracks[1:] {
+		require.EqualValues(t, 1+index, track.Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
+		require.Len(t, track.Samples, len(segments[0].Audio))
+	}
 }
