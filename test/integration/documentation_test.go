@@ -33,7 +33,7 @@ func TestDocumentedExamplesRun(t *testing.T) {
 	shell.Env = append(shell.Environ(), "SPARECAST_URL="+b.url, "SPARECAST_ADMIN_TOKEN="+c.AdminToken, "CURL_CA_BUNDLE="+c.CAFile, "SPARECAST_CLIENT="+c.ClientFile)
 	output, err := shell.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	for _, expected := range []string{"live_", `"updated":1`, `"disabled":true`, "\nlobby\n", "0 created"} {
+	for _, expected := range []string{"live_", `"updated":1`, `"disabled":true`, "\nlobby\n", "/hls/members/t~ey", "0 created"} {
 		require.Contains(t, string(output), expected)
 	}
 	require.Contains(t, c.readFile(filepath.Join(c.directory, "directory.html")), `<img src="https://edge.example/hls/lobby/thumbnail.jpg" alt="lobby" title="Since 2`)
