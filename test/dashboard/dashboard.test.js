@@ -104,6 +104,11 @@ test('draws the planned order from economy settings to the protected channels', 
   await page.unrouteAll();
 });
 
+test('shows the pictures of live channels, and the ladders', async () => {
+  await page.waitForFunction(() => document.querySelector('#channels img.thumbnail')?.naturalWidth === 480);
+  await waitForText('#ladders', '160p30, 360p30, 480p30, 720p60');
+});
+
 test('keeps the focus on its channel when the rows change order', async () => {
   for (const [first, second] of [['demo-2', 'demo-1'], ['demo-1', 'demo-2']]) {
     await page.getByRole('link', {name: 'demo-2'}).focus();
@@ -121,7 +126,7 @@ test('shows markup from a publisher and from the address as text', async () => {
   await page.goto(`${baseURL}/#channel=${encodeURIComponent(markup)}`);
   await waitForText('dialog h2', markup);
   await waitForText('dialog', 'Cannot read the channel');
-  assert.equal(await page.locator('main img, dialog img').count(), 0);
+  assert.equal(await page.locator(':is(main, dialog) img:not([src^="blob:"])').count(), 0);
   await page.keyboard.press('Escape');
 });
 
