@@ -25,8 +25,9 @@ const (
 	// reconnectJitter spreads the handshakes of the thousands of workers that lose a server together.
 	reconnectJitter = timing.Heartbeat
 	maxJoinBackoff  = 2 * timing.Failure
-	// The handshake timeout doubles after each pass over the servers, so a silent server is skipped
-	// quickly and a distant worker still connects.
+	// The handshake timeout doubles after each pass over the servers, and after maxTimeoutCount timeouts within one. So a silent
+	// server is skipped quickly, and a distant or busy worker still connects, without a handshake per second in a large cluster.
+	maxTimeoutCount     = 4
 	minHandshakeTimeout = timing.Failure
 	maxHandshakeTimeout = 8 * minHandshakeTimeout
 	// probeRoundTripCount is that of a request on a new TLS connection. A join takes at least one.
@@ -42,11 +43,17 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 	backoff, timeout := reconnectJitter, minHandshakeTimeout
 	for ctx.Err() == nil {
 		var failures []error
+		timeoutCount := 0
 		for _, candidate := range append(w.directory.listCandidates(), w.directory.listFallbacks()...) {
 			session, welcome, err := w.dialServer(ctx, candidate, timeout)
 			if err != nil {
 				w.directory.markJoinFailed(candidate)
 				failures = append(failures, fmt.Errorf("join %s: %w", candidate.url, err))
+				if errors.Is(err, context.DeadlineExceeded) {
+					if timeoutCount++; timeoutCount%maxTimeoutCount == 0 {
+						timeout = min(2*timeout, maxHandshakeTimeout)
+					}
+				}
 				continue
 			}
 			if err := w.applyWelcome(candidate, welcome); err != nil {

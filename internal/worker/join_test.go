@@ -1,11 +1,16 @@
 package worker
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +67,30 @@ func TestHandshakesHaveTheWorkerMarker(t *testing.T) {
 	_, _, err = w.dialServer(t.Context(), endpoint{url: server.URL}, time.Minute)
 	require.Equal(t, http.StatusNotFound, httpapi.GetErrorStatus(err))
 	require.Equal(t, []string{"http/1.1", workerproto.ALPNMarker}, <-offers)
+}
+
+func TestJoinTimeoutGrowsWithinAPassOverManyServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var servers []string
+		for index := range 72 {
+			servers = append(servers, fmt.Sprintf("http://server-%d.test", index))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var dialCount atomic.Int32
+		w, err := New(Options{
+			Servers: servers, JoinToken: "token", Name: "worker", Slots: 1,
+			NewEncoder: func(encoder.Settings) (encoder.Encoder, error) { return nil, errors.ErrUnsupported },
+			DialContext: func(context.Context, string, string) (net.Conn, error) {
+				if ctx.Err() == nil {
+					dialCount.Add(1)
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+		})
+		require.NoError(t, err)
+		require.NoError(t, w.Run(ctx))
+		require.InDelta(t, 16, dialCount.Load(), 1) // Four each with timeouts of 1, 2, 4 and 8 s.
+	})
 }
