@@ -18,8 +18,9 @@ const (
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	// A still picture has most of its bitrate to spare, and viewers have time to read its text.
 	constantRateFactor, stillRateFactor = 23, 16
-	// x264 gives one frame only a part of the buffer, so that holds bufferCreditRatio times the keyframe's credit.
-	minBufferSeconds, maxBufferSeconds, bufferCreditRatio = 0.6, 2.5, 6
+	// x264 gives one frame only a part of the buffer, so that holds bufferCreditRatio times the keyframe's credit, up
+	// to longBufferSeconds. minCreditRatio keeps vbv-init below 1, above which x264 reads it as kilobits.
+	minBufferSeconds, longBufferSeconds, bufferCreditRatio, minCreditRatio = 0.6, 2.5, 6, 2.5
 	// A keyframe gets the credit that it needs beyond refillSeconds, which x264 lends it from the next
 	// frames anyway. All are seconds of the bitrate.
 	refillSeconds, minCreditSeconds, maxCreditSeconds = 0.08, 0.03, 1
@@ -53,7 +54,7 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	if needsQuantizerLimit(plan) {
 		creditSeconds += versionSEIBits / float64(plan.Bitrate)
 	}
-	bufferSeconds := min(max(minBufferSeconds, bufferCreditRatio*creditSeconds), maxBufferSeconds)
+	bufferSeconds := max(minBufferSeconds, min(bufferCreditRatio*creditSeconds, longBufferSeconds), minCreditRatio*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
 	isReference := pass == passReference
 	switch {
