@@ -24,7 +24,8 @@ type feed struct {
 	// previous is the channel's preceding segment, whose workers and keyframes this one probably has too. It may be nil.
 	previous *feed
 	streams  []*stream
-	// settled and missing are by ladder index. missing includes the parts that are not saved.
+	// settled and missing are by ladder index. missing includes the parts that are not saved. Feed.Taken is kept apart
+	// from settled, because a new owner lacks the results that other schedulers gave its predecessor.
 	settled, missing job.PartMasks
 	// pending jobs miss a part that is due.
 	pending job.RenditionSet
@@ -54,9 +55,6 @@ func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
 		f.fedAt = s.now
 	}
 	f.Feed, f.content, f.retryAt = update, s.model.useContent(s.now, update.Channel), 0
-	for rendition, taken := range update.Taken {
-		f.settled[rendition] |= taken
-	}
 	for _, st := range slices.Backward(f.streams) {
 		if f.IsComplete && st.nextIndex >= len(f.Parts) && st.needed != 0 {
 			s.cancelStream(st)
@@ -110,7 +108,7 @@ func (s *Scheduler) isDue(f *feed, index int) bool {
 func (s *Scheduler) updateFeed(f *feed) {
 	f.pending = 0
 	for rendition := range f.Outputs {
-		missing := ^(f.settled[rendition] | job.NewPartMask(0, f.overdueCount))
+		missing := ^(f.settled[rendition] | f.Taken[rendition] | job.NewPartMask(0, f.overdueCount))
 		for _, st := range f.streams {
 			if st.needed.Contains(rendition) && st.worker.liveness == responsive && (!st.isLate || rendition > 0) {
 				missing &^= job.NewPartMask(st.nextIndex, st.EndIndex)
@@ -152,7 +150,7 @@ func (s *Scheduler) reviewFeeds() {
 // abandonPart settles a part without a result. Beside idle slots, shedding would not have saved it.
 func (s *Scheduler) abandonPart(f *feed, rendition, index int) {
 	part := job.NewPartMask(index, index+1)
-	if f.settled[rendition]&part == 0 && !s.hasIdleSlots && !f.hasInputError {
+	if (f.settled[rendition]|f.Taken[rendition])&part == 0 && !s.hasIdleSlots && !f.hasInputError {
 		work := s.estimateDemand(f, job.NewRenditionSet(rendition)) * f.Parts[index].Duration.Seconds()
 		if s.missedWork += work; f.lostCount == 0 {
 			s.abandonedWork += work

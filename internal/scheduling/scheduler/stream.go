@@ -121,7 +121,8 @@ func (s *Scheduler) RefuseStream(now time.Duration, refused job.Stream, taken jo
 	}
 	var lost job.PartMask
 	for rendition := range refused.Renditions.All() {
-		f.settled[rendition], lost = f.settled[rendition]&^parts|taken[rendition], lost|parts&^taken[rendition]
+		f.settled[rendition], lost = f.settled[rendition]&^parts, lost|parts&^taken[rendition]
+		f.Taken[rendition] |= taken[rendition]
 	}
 	st := s.streams[refused.ID]
 	isRunning := st != nil && st.needed&refused.Renditions != 0

@@ -149,3 +149,13 @@ func TestPartExtensionGrowsWithTheLoadOfTheHighestRendition(t *testing.T) {
 		}
 	}
 }
+
+func TestPartThatOnlyThePreviousOwnerHadIsLeasedAgain(t *testing.T) {
+	f := newStreamFixture(t, 3, 0.1)
+	f.feed.Taken[0] = job.NewPartMask(0, 1)
+	f.savePart()
+	f.requireStart(f.savePart(), job.LowestRendition, 1)
+	f.feed.Epoch, f.feed.Taken[0] = f.feed.Epoch+1, 0
+	f.FeedSegment(f.time, f.feed)
+	f.requireStart(f.advance(TickInterval), job.LowestRendition, 0)
+}
