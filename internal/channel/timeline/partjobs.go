@@ -3,6 +3,7 @@ package timeline
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -87,4 +88,17 @@ func (c *Channel) AcceptPartResult(result job.PartResult) error {
 		return fmt.Errorf("%w: part %d of %s is taken", job.ErrClosed, contested.GetFirst(), result.ID)
 	}
 	return nil
+}
+
+// recoverPartDeadlines gives new attempts time for the parts that are not listed. After a failover that is short, because
+// viewers have used some of their buffer. A handover is no failure, so the parts keep the time of their save.
+func (s *sourceRecord) recoverPartDeadlines(now time.Duration, isFailover bool, findInstant FindInstantFunc) {
+	savedAt, count := now, s.variants.getCount()
+	if firstSavedAt, isKnown := findInstant(s.Object.Revision); isFailover {
+		savedAt -= job.PartResultTimeout * 2 / 3
+	} else if isKnown { // The revision is that of the first chunk, and later parts have followed in real time.
+		savedAt = min(now, firstSavedAt+media.SumParts(s.Parts[:count]).Duration)
+	}
+	s.variants.deadlines, s.variants.newestDueAt = slices.Repeat([]time.Duration{savedAt + s.variants.extension}, count), 0
+	s.variants.addDeadlines(s.Parts, savedAt)
 }

@@ -212,6 +212,9 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 		return records
 	}
 	draft := *source.variants
+	if sequence < c.GetNextSequence() { // Its entries' deadline is later by the extension, and appends must stay even.
+		draft.newestDueAt += draft.extension
+	}
 	for index := draft.getCount(); index < len(source.Parts); index++ {
 		if index == len(source.Parts)-1 && source.selectedCount > 0 && !c.hasReached(draft.newestDueAt, now) {
 			return records

@@ -342,3 +342,15 @@ func TestPartsAddLittleToTheLog(t *testing.T) {
 		require.Less(t, snapshotSize, 3*standardSnapshot)
 	}
 }
+
+func TestHandoverKeepsThePartsDeadlines(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.save(o.newPartSource("a", 0, 8), 1)
+	require.NoError(t, o.offerParts(0, 0, 0, 8))
+	o.save(o.newPartSource("a", 1, 2), 1)
+	savedAt := o.now
+	o.advance(time.Second)
+	o.Recover(o.now, false, func(int64) (time.Duration, bool) { return savedAt, true })
+	o.advance(job.PartResultTimeout + job.LowestPartGrace - time.Second)
+	o.requireVariantsAt(PartPosition{Sequence: 1, Index: 1})
+}

@@ -3,7 +3,6 @@ package timeline
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -138,16 +137,9 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 			jobs = append(jobs, c.GetJobs(s.sequence)...)
 		}
 	}
-	// New attempts resume the parts. Viewers have used some of their buffer in a failover, which shortens their time.
-	savedAt := now
-	if isFailover {
-		savedAt -= job.PartResultTimeout * 2 / 3
-	}
 	for sequence := c.firstSequence; sequence <= c.GetNextSequence(); sequence++ {
 		if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
-			source.variants.deadlines = slices.Repeat([]time.Duration{savedAt + source.variants.extension}, source.variants.getCount())
-			source.variants.addDeadlines(source.Parts, savedAt)
-			source.variants.newestDueAt = 0
+			source.recoverPartDeadlines(now, isFailover, findInstant)
 		}
 	}
 	return jobs
