@@ -38,6 +38,7 @@ Three servers with TLS, the load tool and SeaweedFS 4.18 shared three cores of a
 | --- | --- |
 | Server CPU per segment without recording, 60 channels of real bytes, alternating with the next row | 46.5, 55.0, 47.6 ms |
 | The same to S3 over TLS | 105.2 (SeaweedFS fell behind, so the spool was used), 66.2 (the cores were starved; 10 violations), 52.8 ms |
+| Again, with a minimal HTTPS server in place of SeaweedFS: without; with | 45.3, 44.7, 56.3; 48.4, 49.7 ms, or 7 and 11% more. The third run failed: the machine's disk stalled before the first upload. |
 | 40 channels: without; S3; directory | 63.2, 65.1; 70.4; 76.0 ms |
 | The upload's share in a profile | 12%: AES-GCM 2.6, kernel 2.6, copies 1.2, CRC-32C 1.4, the library 1.6. No segment was read from a peer. |
 | S3 paused for 40 of 90 s, 40 channels | No gap, sources within 0.6 s, 105 ms per segment |
@@ -48,6 +49,8 @@ Three servers with TLS, the load tool and SeaweedFS 4.18 shared three cores of a
 | Clip of 30; 60; 120 s of 6 Mbit/s with renditions, on S3 | 0.7; 1.0; 1.7 to 2.5 s |
 | From an RTMP publisher's end to `ready` | 4.6 s |
 | Replay of ten segments of an unrecorded channel at a takeover (`BenchmarkReplay`) | 58 µs without the history, 100 to 140 µs with it |
+
+The upload adds 3 to 7 ms. At full counts, where a segment costs 34 ms, that would be 10 to 20%; 300 channels of real bytes were not run.
 
 The budget of a quarter rules out the library's default of SHA-256 or MD5 over every byte. A CRC-32C is signed instead. SeaweedFS 4.18 accepts a wrong one,
 so over plain HTTP only TCP protects its uploads. Index pages and spooled files are verified when they are read; media in the archive is not.
