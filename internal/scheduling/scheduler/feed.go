@@ -98,20 +98,10 @@ func (f *feed) getCutoff(index int, renditions job.RenditionSet) time.Duration {
 	return cutoff
 }
 
-// isDue reports whether the GOP of a missing part is complete.
-func (s *Scheduler) isDue(f *feed, index int) bool { return f.findSliceEnd(index) > index }
-
-// findSliceEnd returns the index after the last part of the GOP that has the part at index, or 0 while that is incomplete.
-func (f *feed) findSliceEnd(index int) int {
-	for endIndex := index + 1; endIndex < len(f.Parts); endIndex++ {
-		if f.estimatePreroll(endIndex) < cutSeconds {
-			return endIndex
-		}
-	}
-	if f.IsComplete {
-		return len(f.Parts)
-	}
-	return 0
+// isDue reports whether a missing part needs its stream now. One inside a GOP is leased a part early, to decode its preroll meanwhile.
+func (s *Scheduler) isDue(f *feed, index int) bool {
+	return index < len(f.Parts) || index == len(f.Parts) && !f.IsComplete && s.now-f.fedAt < job.PartResultTimeout &&
+		s.model.costs[decodeIndex] > minEncodeCost && f.estimatePreroll(index) > cutSeconds
 }
 
 // updateFeed derives the missing parts again. Every change to a feed or its streams ends with a call to it.

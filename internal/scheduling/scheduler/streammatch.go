@@ -223,7 +223,7 @@ func (s *Scheduler) sumOtherLoads(w *worker, f *feed) (load float64) {
 
 // planRenditions chooses the threads and the end of a stream of the run's renditions. Each part must meet its deadline within tolerance.
 func (s *Scheduler) planRenditions(f *feed, run job.Stream, w *worker, tolerance time.Duration) (best streamPlan) {
-	run.EndIndex = f.findSliceEnd(run.FirstIndex)
+	run.EndIndex = media.MaxPartCount
 	for rendition := range run.Renditions.All() {
 		run.EndIndex = min(run.EndIndex, (^f.missing[rendition] &^ job.NewPartMask(0, run.FirstIndex)).GetFirst())
 	}

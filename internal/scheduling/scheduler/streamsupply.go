@@ -37,12 +37,6 @@ func (s *Scheduler) measureStreamSupply() StreamSupply {
 // ComputePartExtension returns the extra time with which an average worker delivers the parts of the highest output for a
 // usual GOP, or why the workers cannot stream. Shorter streams would decode most frames several times.
 func (l *Load) ComputePartExtension(info *media.SegmentInfo, outputs []media.Output) (time.Duration, job.StreamObstacle) {
-	// A GOP's first part waits 2 s for the next keyframe, but not 0.5 s for its lookahead.
-	extension, obstacle := l.computeEncodingExtension(info, outputs)
-	return extension + 1500*time.Millisecond, obstacle
-}
-
-func (l *Load) computeEncodingExtension(info *media.SegmentInfo, outputs []media.Output) (time.Duration, job.StreamObstacle) {
 	const partDuration, gopPartCount = 500 * time.Millisecond, 4
 	if l.Streams.HasOldWorkers {
 		return 0, job.ObstacleOldWorkers
