@@ -5,8 +5,7 @@
 Viewers were 12 to 19 s behind. Low-latency HLS lists a segment in parts while it grows, and the four promises must hold for each part.
 Parts of 0.5 s mean eight times the writes, commits and requests, and a segment must not be stored a second time.
 
-Built: the source's parts from every protocol, and the renditions' parts in the timeline, the log, the playlists and the origin. Not built: [jobs that are fed parts](#what-remains).
-A low-latency source beside ordinary renditions stalls players at a switch. So until then only the source's playlists without `bN-` have parts, and `master.m3u8` refers to none of them.
+This entry covers how parts are cut, stored and listed. [Streams](streams.md) has the jobs that encode them, and later measurements.
 
 ## Decisions
 
@@ -36,7 +35,9 @@ Bytes in etcd for one channel with four renditions (`TestPartsAddLittleToTheLog`
 | Source parts | 1,168 | 3,940 | 0.88 MB/s | 24 |
 | All five variants | 3,362 | 6,657 | 2.5 MB/s | 80 (computed) |
 
-The last row would be 60,000 copies a second, at the same bytes. That needs a part's renditions in one write, which makes it 32 per segment.
+The last row would be 60,000 copies a second, at the same bytes. So a stream's renditions share one write, which makes it 32 per segment.
+
+The rest of this section and the next were measured with parts in the source only.
 
 `bench` on three servers with six cores in all, `steady.yaml` at `--scale 0.2 --payload-scale 0.01` for 44 s, one run each on a busy machine. None had a violation or a stall.
 
@@ -71,24 +72,7 @@ An earlier series, in which a port conflict left one route per run, had up to 5.
 
 ## Renditions
 
-One record commits a part in all variants (`timeline/partresults.go`), when every running job has delivered it or 1.5 s after its save. A rendition without a result lists the nearest one with a result, with a preroll where that is inside a GOP.
-Its attempt is then closed, so the gap lasts to the segment's end unless a new attempt resumes with an IDR picture. A segment with several suppliers has the URL `segments/pieces.…ts`, whose bytes are those of its parts.
+One record commits a part in all variants (`timeline/partresults.go`), when every selected rendition has delivered it or its deadline has passed. A low-latency source beside ordinary renditions would stall players at a switch.
+A rendition without a result lists the nearest one with a result, [with a preroll](bugs/fallback-part-shows-keyframe.md) where that is inside a GOP.
+Its attempt is then closed, so the gap lasts until a new attempt resumes with an IDR picture. A segment with several suppliers has the URL `segments/pieces.…ts`, whose bytes are those of its parts.
 A result is cumulative and is not stored before its part's commit, so it needs no acknowledgement, and repeating the latest one restores all of them after a failover.
-
-To check the playlists with real players, I fed `EncodeStream` from a throw-away dispatcher inside the owner, without leases or workers. One run each, on `master.m3u8`, with no stall:
-
-| Case | hls.js | Shaka | Note |
-| --- | --- | --- | --- |
-| No fault; 480p and automatic | 5.5 to 5.6 s | 4.9 to 5.1 s | First picture 6.0 s after the start |
-| A third of the attempts end at a random part; 480p, 360p and automatic | 5.7 to 5.8 s | 5.1 to 5.5 s | Viewers of a rendition had jumps of 1.6 to 9.5 s in all, at a constant delay. That is probably the preroll's older picture, which shows for one frame. |
-
-## What remains
-
-`shard.PartDispatcher` is the switch: with one, new broadcasts in low latency mode get a `job.Feed` instead of jobs, and `master.m3u8` has parts in every variant.
-
-1. **Leases.** Lease a rendition's job at the first `Feed`, and send the worker each new part. `Feed.Deadlines` has the deadlines, and `Router.AcceptPartResult` takes the results. After a takeover the attempts must repeat their latest result within 0.5 s.
-2. **Results.** The receiving server muxes each part with the layout and the audio of the source's part, repeats the SPS and PPS, and extends the attempt's `object.Chain`. With lookahead, a part is complete only once the next source part is fed, which costs 0.5 s.
-3. **Resuming.** After a worker's death, a new attempt decodes from the keyframe and starts at `Feed.NextIndex` or later. The other candidate, one slice per GOP, fits the same records as one attempt per GOP, but needs a deadline and a hold-back that are one GOP longer.
-4. **Shedding and admission** see the `SegmentInfo` of a segment's first part, and do not count the cost of parts.
-5. **The checker** reports any part of a rendition as a violation, and needs the rules for gaps per part. `sim` ignores `latency_mode`. Picture verification samples only whole objects.
-6. **The holds** and Chromium's playlists stay for standard mode. Playlists with parts have none. The watch page plays `master.m3u8`, so it still has the standard delay.

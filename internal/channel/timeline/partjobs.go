@@ -18,7 +18,7 @@ func (c *Channel) GetFeed(sequence int64) (feed job.Feed, exists bool) {
 	return job.Feed{
 		SegmentID: job.SegmentID{Channel: c.id, Sequence: sequence}, Source: source.Object, Info: source.Info, Parts: source.Parts, IsComplete: isComplete,
 		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, IsBroadcastStart: source.Index == 0,
-		NextIndex: source.variants.getCount(), Taken: c.ListTakenParts(sequence), Deadlines: slices.Clone(source.variants.deadlines),
+		Taken: c.ListTakenParts(sequence), Deadlines: slices.Clone(source.variants.deadlines),
 		Extension: source.variants.extension,
 	}, true
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // partBackend has one object for each nonce, and one segment whose parts are pieces.
@@ -96,4 +97,16 @@ func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
 	for _, path := range []string{formatPath(offset, size+1, 0), formatPath(offset, size, size+1), formatPath(offset, 0, 0), formatPath(-1, 1, 0), formatPath(offset+1, 100, 100)} {
 		fetchPath(path, http.StatusNotFound)
 	}
+}
+
+func TestFallbackInsideAGOPShowsNoEarlierPicture(t *testing.T) {
+	b := &partBackend{}
+	piece := b.addEncoding(t, "160x90")[2]
+	knownbug.ExpectFailure(t, "the decoder outputs 45 pictures", func(t *testing.T) {
+		piece.JoinSize = piece.Size
+		part, err := appendPiece(nil, b.contents[0], piece)
+		require.NoError(t, err)
+		count := mpegtstest.CountDecodedFrames(t, part)
+		require.Equal(t, 15, count, "the decoder outputs %d pictures", count)
+	})
 }

@@ -36,8 +36,6 @@ type Feed struct {
 	Outputs []media.Output
 	// IsProtected and IsBroadcastStart are as in Job.
 	IsProtected, IsBroadcastStart bool
-	// NextIndex is the first part that is not listed.
-	NextIndex int
 	// Taken holds, by ladder index, the parts that are listed or have an accepted result. A new attempt can start at any other.
 	Taken PartMasks
 	// Deadlines holds, for each part, the instant on the owner's monotonic clock from which a missing result is a gap.
