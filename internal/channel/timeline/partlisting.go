@@ -134,6 +134,10 @@ func (p PartPlaylist) HasParts() bool {
 	if p.View > ViewFilled || p.Rendition == MultivariantIndex || p.IsVariant && !p.hasVariantParts() {
 		return false
 	}
+	// The source is ahead of the renditions while they have whole segments to list, for which its parts would wait.
+	if lowest := (PartPlaylist{Channel: p.Channel, IsVariant: true, View: p.View}); p.IsVariant && p.Rendition == SourceIndex && !lowest.HasParts() {
+		return false
+	}
 	sequence := p.GetPosition().NextSequence
 	newest := p.findSource(sequence - 1)
 	return p.findSource(sequence) != nil || newest != nil && !newest.Info.EndsInGOP && p.findSourceRecord(sequence) == nil

@@ -354,3 +354,17 @@ func TestHandoverKeepsThePartsDeadlines(t *testing.T) {
 	o.advance(job.PartResultTimeout + job.LowestPartGrace - time.Second)
 	o.requireVariantsAt(PartPosition{Sequence: 1, Index: 1})
 }
+
+func TestSourceVariantHasNoPartsWhileTheyWaitForAWholeSegment(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.obstacle = job.ObstacleSlowWorkers
+	for index := range int64(2) {
+		o.save(o.newPartSource("a", index, 8), 4)
+		o.advance(media.TargetDuration - time.Duration(index)*3500*time.Millisecond)
+	}
+	o.obstacle = job.NoObstacle
+	o.save(o.newPartSource("a", 2, 1), 4)
+	require.False(t, o.GetPartPlaylist(SourceIndex, o.windowID).HasParts())
+	o.advance(6 * time.Second)
+	require.True(t, o.GetPartPlaylist(SourceIndex, o.windowID).HasParts())
+}
