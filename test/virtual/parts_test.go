@@ -287,7 +287,7 @@ func TestPartsKeepThePromisesWhenPublishersExit(t *testing.T) {
 duration: 90s
 load: 0.5
 channels: [{name: streams, count: 8, latency_mode: low}]
-workers: [{name: runners, count: 48}]
+workers: [{name: runners, count: 12, slots: 4}]
 viewers: {count: 16, link_mbps: [20, 30]}
 events:
   - {at: 18s, action: restart, target: streams, fraction: 0.5, duration: 5s, ramp: 3s}

@@ -69,30 +69,27 @@ func (p mediaPlaylist) findStart() (position partPosition, offset time.Duration)
 	return position, max(0, offset)
 }
 
-// playParts continues Watch in a channel with parts, by blocking reloads. It returns once its window has ended.
-func (p *player) playParts(ctx context.Context, event history.PlaylistResponse) {
+func hasWindowEnded(playlist mediaPlaylist, status int) bool {
+	return playlist.isEnded || status == http.StatusNotFound || status == http.StatusGone
+}
+
+// playParts continues Watch from a playlist with parts, by blocking reloads. It returns once its window has ended.
+func (p *player) playParts(ctx context.Context, event history.PlaylistResponse, playlist mediaPlaylist) {
 	a, position := p.audience, partPosition{sequence: p.nextSequence}
+	if !p.isPlaying {
+		position, p.startOffset = playlist.findStart()
+	}
 	r := request{transport: a.partReloads, timeout: reloadTimeout, window: p.variants[0].window}
-	for hasPosition := p.isPlaying; ctx.Err() == nil; {
+	for status := http.StatusOK; ctx.Err() == nil; playlist, status = a.fetchPlaylist(ctx, r, event) {
 		r.server = a.selectServer(r.server)
-		playlist, status := a.fetchPlaylist(ctx, r, event)
-		if status == http.StatusOK && playlist.partHoldBack == 0 && !hasPosition && r.window != "" { // Only the source has parts.
-			r.window, p.variants = "", p.variants[len(p.variants)-1:]
-			continue
-		}
-		if status == http.StatusOK && !hasPosition {
-			hasPosition = true
-			position, p.startOffset = playlist.findStart()
-		}
 		items := playlist.listPartsFrom(position)
 		if p.playItems(ctx, items, event.Rendition); len(items) > 0 {
 			position = playlist.getNextPart()
 			playlist.awaitNext(&event)
 		}
 		switch {
-		case playlist.isEnded || status == http.StatusNotFound || status == http.StatusGone:
+		case hasWindowEnded(playlist, status):
 			p.nextSequence = position.sequence
-			p.loadVariants(ctx)
 			return
 		case len(items) == 0:
 			event.IsBlocking = event.IsBlocking && status/100 != 4

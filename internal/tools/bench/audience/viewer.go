@@ -59,11 +59,16 @@ func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
 		playlist, status := a.fetchPlaylist(ctx, r, event)
 		// RFC 8216, 6.3.4: reload after a target duration, or half of one if nothing has changed.
 		switch {
+		case r.window != "" && hasWindowEnded(playlist, status):
+			r.window, reloadTime = "", loadTime+time.Second
+			p.loadVariants(ctx)
 		case status != http.StatusOK:
 			reloadTime = loadTime + retryDelay
+		case playlist.partHoldBack > 0 && r.window != p.variants[0].window: // Only the playlists that master.m3u8 names advance together.
+			r.window = p.variants[0].window
 		case playlist.partHoldBack > 0:
-			p.playParts(ctx, event)
-			reloadTime = loadTime + time.Second
+			p.playParts(ctx, event, playlist)
+			reloadTime = a.options.Clock.Now() + retryDelay
 		case p.playEntries(ctx, playlist, selected.rendition):
 			reloadTime = loadTime + media.TargetDuration
 		default:
