@@ -41,6 +41,7 @@ func TestRandomFaults(t *testing.T) {
 			options := []Options{{}, {}, {ServerCount: 4}, {ServerCount: 5}, {ServerCount: 5, MemberCount: 5}}[random.IntN(5)]
 			load := []Load{{}, {}, {WorkerCount: 6, SlotsPerWorker: 6}, {WorkerCount: 1, SlotsPerWorker: 36}}[random.IntN(4)]
 			options.Seed, load.Duration = seed, duration
+			load.LowLatencyCount = int(seed / 8 % 2 * 3)
 			Test(t, options, func(t *testing.T, c *Cluster) {
 				r := c.StartLoad(load)
 				for _, s := range c.Servers[:random.IntN(2)*len(c.Servers)] {
