@@ -66,7 +66,7 @@ func StartSeaweed(t testing.TB) *Seaweed {
 	address := fmt.Sprintf("%s:%d", host, port)
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
-	testenv.WaitUntil(t, 2*time.Minute, "SeaweedFS stores an object", func() bool {
+	testenv.WaitUntil(t, 5*time.Minute, "SeaweedFS stores an object", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		_ = client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{}) // It may exist already.
