@@ -20,7 +20,7 @@ A read token holds its channel's ID, since the name may go to another broadcaste
 | **Each server rewrites its own record per pool, with the batch's ID** | Chosen. A retry finds its ID, a late duplicate fails its condition, and one prefix read is a snapshot. |
 
 The same transaction moves spans older than 15 minutes into the day's record. A pool with workers costs each server a read and a write every 5 s, for at most 20 pools at a time.
-Lent time counts only between heartbeats at most 1 s apart. A worker leaves a silent server later than that, so the old server cannot count the same time after a pause.
+Lent time counts only between a worker's messages at most 1 s apart. A worker leaves a silent server later than that, so the old server cannot count the same time after a pause.
 A worker's encode time counts only up to the time that the server has seen pass. A result that another server adopts counts as discarded up to the move.
 
 ## Timing

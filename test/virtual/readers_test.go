@@ -128,3 +128,20 @@ func TestWorkersAreListedAndTheirUsageSurvivesACrash(t *testing.T) {
 		r.RequirePromises()
 	})
 }
+
+func TestWorkersLendTheirWholeTimeWhileTheyStream(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		const workerCount = 6
+		r := c.StartLoad(Load{Duration: 45 * time.Second, ChannelCount: 4, LowLatencyCount: 2, WorkerCount: workerCount})
+		time.Sleep(40 * time.Second)
+		page, err := c.Admin.ListWorkers(t.Context(), lending.WorkerQuery{Limit: 1})
+		require.NoError(t, err)
+		to := time.Now().Truncate(5 * time.Second).Add(-5 * time.Second)
+		usage, err := c.Admin.GetPoolUsage(t.Context(), page.Workers[0].Pool, url.Values{"from": {to.Add(-20 * time.Second).Format(time.RFC3339)}, "to": {to.Format(time.RFC3339)}})
+		require.NoError(t, err)
+		require.InEpsilon(t, 20*workerCount, usage.CoreSeconds.Lent, 0.02)
+		require.Greater(t, usage.CoreSeconds.Used, 0.3*usage.CoreSeconds.Lent)
+		r.RequirePromises()
+	})
+}

@@ -95,11 +95,10 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 		return
 	}
 	now := monotonic.Now()
-	s.recordLentTime(now)
+	s.recordMessage(now)
 	if heartbeat.Encoder.Program != "" {
 		s.encoderStatus = heartbeat.Encoder
 	}
-	s.lastHeard = now
 	if heartbeat.Slots != s.slots {
 		s.slots = heartbeat.Slots
 		d.scheduler.SetSlots(now, s.id, s.slots)

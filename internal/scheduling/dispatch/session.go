@@ -38,6 +38,8 @@ type session struct {
 	usage         *lending.CoreSeconds // Of its pool.
 	slots         int
 	isLeaving     bool
+	// unspentSeconds is the recent lent time that counts as neither used nor discarded.
+	unspentSeconds float64
 	// encodedBundles are the attempts of the latest heartbeat whose encode had finished, and previousBundles those of the one before.
 	encodedBundles, previousBundles map[job.Bundle]bool
 	progress                        []scheduler.Progress // Reused for each heartbeat.

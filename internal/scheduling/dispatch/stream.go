@@ -182,7 +182,7 @@ func (d *Dispatcher) recordStreamOutput(s *session, output *workerproto.StreamOu
 	if run == nil || run.session != s {
 		return
 	}
-	switch s.lastHeard = now; {
+	switch s.recordMessage(now); {
 	case output.State == workerproto.StateInvalidInput:
 		d.scheduler.FailStream(now, output.ID, scheduler.FailureInput)
 	case output.State != workerproto.StateEncoding:

@@ -154,9 +154,9 @@ func (d *Dispatcher) removeSession(s *session, reason endReason) {
 	if d.sessions[s.id] != s {
 		return
 	}
+	d.scheduler.RemoveWorker(monotonic.Now(), s.id) // It reports the slot time of the session's attempts.
 	delete(d.sessions, s.id)
 	delete(d.sessionsByIdentity, s.identity)
-	d.scheduler.RemoveWorker(monotonic.Now(), s.id)
 	d.verification.RemoveWorker(verification.WorkerID(s.id))
 	s.endAllChecks()
 	d.metrics.endedSessions.WithLabelValues(string(reason)).Inc()

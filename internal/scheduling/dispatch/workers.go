@@ -11,19 +11,25 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/lending"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
-// maxLentGap is the longest interval between heartbeats that counts as lent. After it, the worker may have joined another server.
+// maxLentGap is the longest interval between messages that counts as lent. After it, the worker may have joined another server.
 const maxLentGap = timing.Failure
+
+// maxUnspentTime exceeds the lifetime of an attempt, whose slot time is reported at its end.
+const maxUnspentTime = timing.Session
 
 // workersPerLock keeps a large page from delaying the scheduler.
 const workersPerLock = 1000
 
-// recordLentTime is called for a heartbeat, before it changes the session. The caller holds the mutex.
-func (s *session) recordLentTime(now time.Duration) {
+// recordMessage is called for each message of the worker, before that changes the session. The caller holds the mutex.
+func (s *session) recordMessage(now time.Duration) {
 	if gap := now - s.lastHeard; gap <= maxLentGap {
-		s.usage.Lent += float64(s.slots) * gap.Seconds()
+		lent, maxUnspent := float64(s.slots)*gap.Seconds(), float64(s.slots)*maxUnspentTime.Seconds()
+		s.usage.Lent, s.unspentSeconds = s.usage.Lent+lent, max(s.unspentSeconds, min(s.unspentSeconds+lent, maxUnspent))
 	}
+	s.lastHeard = now
 }
 
 // getPoolUsage returns the pool's sums since TakeUsage, which stay at one address. The caller holds the mutex.
@@ -34,12 +40,18 @@ func (d *Dispatcher) getPoolUsage(pool string) *lending.CoreSeconds {
 	return d.usage[pool]
 }
 
-// recordSlotTime is scheduler.Options.OnSlotTime.
-func (d *Dispatcher) recordSlotTime(pool string, seconds float64, isUsed bool) {
-	if usage := d.getPoolUsage(pool); isUsed {
-		usage.Used += seconds
+// recordSlotTime is scheduler.Options.OnSlotTime. The shares of a core that attempts get are estimates, so their sum
+// is limited to what the worker has lent.
+func (d *Dispatcher) recordSlotTime(id scheduler.WorkerID, seconds float64, isUsed bool) {
+	s := d.sessions[id]
+	if s == nil {
+		return
+	}
+	seconds = min(seconds, s.unspentSeconds)
+	if s.unspentSeconds -= seconds; isUsed {
+		s.usage.Used += seconds
 	} else {
-		usage.Discarded += seconds
+		s.usage.Discarded += seconds
 	}
 }
 

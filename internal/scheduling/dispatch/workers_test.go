@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,27 @@ func TestPagesListEachWorkerOnceAndInOrder(t *testing.T) {
 		require.True(t, slices.IsSorted(ids))
 		require.Len(t, slices.Compact(ids), expectedCount)
 	}
+}
+
+func TestUsedAndDiscardedTimeStayWithinTheLentTime(t *testing.T) {
+	d := createSessions(1)
+	s := d.sessions[0]
+	s.slots, s.usage = 2, new(lending.CoreSeconds)
+	lendFor := func(seconds int) {
+		for range seconds {
+			s.recordMessage(s.lastHeard + time.Second)
+		}
+	}
+	lendFor(4)
+	d.recordSlotTime(0, 7, true)
+	d.recordSlotTime(0, 2, false)
+	require.Equal(t, lending.CoreSeconds{Lent: 8, Used: 7, Discarded: 1}, *s.usage)
+
+	lendFor(3600)
+	s.slots = 0 // Running attempts still count.
+	lendFor(1)
+	d.recordSlotTime(0, 1000, true)
+	require.Equal(t, 7+2*maxUnspentTime.Seconds(), s.usage.Used, "an idle hour allows no later excess")
 }
 
 func BenchmarkListWorkers(b *testing.B) {

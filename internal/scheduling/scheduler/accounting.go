@@ -29,6 +29,6 @@ func (s *Scheduler) accountStreamPart(st *stream, busyTime time.Duration) {
 
 func (s *Scheduler) accountSlotTime(w *worker, seconds float64, isUsed bool) {
 	if s.onSlotTime != nil && seconds > 0 {
-		s.onSlotTime(w.pool.name, seconds, isUsed)
+		s.onSlotTime(w.id, seconds, isUsed)
 	}
 }

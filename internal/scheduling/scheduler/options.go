@@ -29,7 +29,7 @@ type Options struct {
 	Costs  *Costs
 	Tuning *Tuning
 	// OnSlotTime, if set, receives the slot time of each attempt that ends, and whether its result was used.
-	OnSlotTime func(pool string, seconds float64, isUsed bool)
+	OnSlotTime func(worker WorkerID, seconds float64, isUsed bool)
 }
 
 // Tuning holds the policy parameters. The simulator varies them to measure each mechanism;

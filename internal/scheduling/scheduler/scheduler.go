@@ -78,7 +78,7 @@ const (
 type Scheduler struct {
 	heartbeatInterval, leaseDuration time.Duration
 	tuning                           Tuning
-	onSlotTime                       func(pool string, seconds float64, isUsed bool)
+	onSlotTime                       func(worker WorkerID, seconds float64, isUsed bool)
 
 	now               time.Duration
 	leaseClock        time.Duration // Advances with now, except while the server is stalled.
