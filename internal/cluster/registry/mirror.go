@@ -105,7 +105,7 @@ type mirror struct {
 	mutex         sync.RWMutex
 	revisions     map[string]int64 // By key; nil until the first snapshot.
 	changed       chan struct{}    // Closed and replaced after each change.
-	accessChanged chan struct{}    // Likewise, but only if a token or pool changed.
+	accessChanged chan struct{}    // Likewise, but only if a pool or an admin or join token changed.
 }
 
 func newMirror(logger *slog.Logger) *mirror {
@@ -146,7 +146,7 @@ func (m *mirror) indexToken(previous, current *token) {
 	if record.Role == RoleAdmin {
 		m.adminTokens.set(record.Hash, current)
 	}
-	if record.Role != RoleRead || !record.RevokedAt.IsZero() {
+	if record.Role != RoleRead {
 		broadcastSignal(&m.accessChanged)
 	}
 }

@@ -37,7 +37,7 @@ func (r *Registry) IsPoolEnabled(name string) bool {
 	return pool != nil && !pool.Disabled
 }
 
-// GetAccessChange returns a channel that is closed at the next change of a pool or token; expiry is
+// GetAccessChange returns a channel that is closed at the next change of a pool or of an admin or join token; expiry is
 // not a change. Call it before checking the attached workers.
 func (r *Registry) GetAccessChange() <-chan struct{} {
 	r.mirror.mutex.RLock()

@@ -46,14 +46,15 @@ func (r Revocations) Merge(additions Revocations) Revocations {
 	return r
 }
 
-// GetRevocations returns the revoked and the expiring tokens, from memory.
+// GetRevocations returns the revoked and the expiring tokens, from memory. It omits read tokens, which no seed has,
+// and of which a site may create one for each visit.
 func (r *Registry) GetRevocations() Revocations {
 	revocations := Revocations{}
 	for id, revocation := range r.mirror.revocations.records.Range {
 		revocations[id.(string)] = *revocation.(*Revocation)
 	}
 	for record := range r.mirror.tokens.iterate() {
-		if revocation := (Revocation{record.RevokedAt, record.ExpiresAt}); revocation != (Revocation{}) {
+		if revocation := (Revocation{record.RevokedAt, record.ExpiresAt}); revocation != (Revocation{}) && record.Role != RoleRead {
 			revocations[record.ID] = revocation
 		}
 	}

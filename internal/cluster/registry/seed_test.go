@@ -14,6 +14,20 @@ import (
 
 const rotatedAdminToken = "rotated-admin-token"
 
+// A site may create a read token for each visit, and POST /v1/seed takes about 18,000 revocations.
+func TestReadTokensAreNotSavedBesideTheTokenFiles(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		changed := a.GetAccessChange()
+		created, secret, err := a.CreateToken(t.Context(), Token{Role: RoleRead, ExpiresAt: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		require.Empty(t, a.GetRevocations())
+		require.NoError(t, a.RevokeToken(t.Context(), created.ID))
+		require.ErrorIs(t, getError(a.AuthenticateReader(t.Context(), secret)), ErrInvalidToken)
+		require.Empty(t, a.GetRevocations())
+		require.Equal(t, changed, a.GetAccessChange(), "every worker's session is checked again")
+	})
+}
+
 func TestRevocationOutlastsTheLossOfAllDisks(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
 		ctx := t.Context()
