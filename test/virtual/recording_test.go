@@ -306,6 +306,7 @@ func TestBackupRestoresRecordingsIntoAnotherCluster(t *testing.T) {
 	t.Parallel()
 	var backup []byte
 	var saved []string
+	var streamKey string
 	var items []archive.Summary
 	s3 := new(s3test.Memory)
 	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
@@ -318,7 +319,7 @@ func TestBackupRestoresRecordingsIntoAnotherCluster(t *testing.T) {
 		backup, err = a.Admin.CreateBackup(t.Context())
 		require.NoError(t, err)
 		require.NotRegexp(t, s3test.AccessKey+"|"+s3test.SecretKey, string(backup))
-		saved = a.saved
+		saved, streamKey = a.saved, a.streamKey
 	})
 	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
 		options := registry.RestoreOptions{OnConflict: registry.ConflictSkip}
@@ -327,6 +328,11 @@ func TestBackupRestoresRecordingsIntoAnotherCluster(t *testing.T) {
 		a.setRecord(true)
 		a.startBroadcast("third", 1)()
 		newest := a.waitUntilReady(catalog.KindRecording, 1)
+		_, err = a.Admin.RestoreBackup(t.Context(), backup, options)
+		require.NoError(t, err)
+		require.Equal(t, newest, a.listItems(catalog.KindRecording), "a channel with another stream key may be another broadcaster's")
+		_, err = a.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{StreamKey: &streamKey})
+		require.NoError(t, err)
 		for range 2 {
 			_, err = a.Admin.RestoreBackup(t.Context(), backup, options)
 			require.NoError(t, err)

@@ -33,7 +33,7 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	options.RevivesDeleted = r.URL.Query().Has("skip_deleted") && !skipsDeleted
 	result, err := h.registry.Restore(r.Context(), backup.Backup, options)
 	if err == nil && len(backup.Recordings) > 0 {
-		err = h.restoreRecordings(r.Context(), backup.Recordings, &result)
+		err = h.restoreRecordings(r.Context(), &backup, &result)
 	}
 	if err == nil {
 		h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped)

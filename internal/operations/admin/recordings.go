@@ -143,9 +143,18 @@ type backupFile struct {
 	Recordings []*catalog.Item `json:"recordings,omitempty"`
 }
 
-func (h *Handler) restoreRecordings(ctx context.Context, items []*catalog.Item, result *registry.RestoreResult) error {
-	channelIDs := map[string]channel.ID{}
-	if err := h.registry.VisitChannels(ctx, func(c channel.Channel) { channelIDs[c.Name] = c.ID }); err != nil {
+// restoreRecordings skips those of a channel that has another stream key than in the backup. It may be another broadcaster's, and public.
+func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, result *registry.RestoreResult) error {
+	items, keyHashes, channelIDs := backup.Recordings, map[string]string{}, map[string]channel.ID{}
+	for _, saved := range backup.Channels {
+		keyHashes[saved.Name] = saved.KeyHash
+	}
+	err := h.registry.VisitChannels(ctx, func(c channel.Channel) {
+		if c.KeyHash == keyHashes[c.Name] {
+			channelIDs[c.Name] = c.ID
+		}
+	})
+	if err != nil {
 		return err
 	}
 	createdCount, unchangedCount, err := h.archive.RestoreBackup(ctx, items, channelIDs)
