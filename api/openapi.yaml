@@ -1038,6 +1038,7 @@ paths:
       summary: Override keys of the configuration on all servers
       description: >-
         An absent key keeps its value, and the string `default`, for a key of any type, restores that of the servers' configuration. A key may also be dotted, as `webhook.url`.
+        Backups hold the overrides in clear, so a `webhook.url` with a user or a query gets 400; it belongs in the configuration.
         Servers apply a change at once. For `encoder.ffmpeg` and `encoder.synthetic`, workers reconnect, about 2% of them each second. 409 during an upgrade from 0.3.
       parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
       requestBody:
@@ -1061,7 +1062,7 @@ paths:
       operationId: restoreBackup
       tags: [cluster]
       summary: Add the content of a backup
-      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted.
+      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted. A channel gets the backup's recordings and read tokens only if it has the backup's stream key.
       parameters:
         - name: on_conflict
           in: query
@@ -1449,7 +1450,7 @@ components:
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}
-        settings: {type: object, additionalProperties: {type: string}, description: The overrides by dotted key. They include any credential in `webhook.url`.}
+        settings: {type: object, additionalProperties: {type: string}, description: The overrides by dotted key. They include the path of `webhook.url`.}
         ladders: {type: array, items: {$ref: "#/components/schemas/Ladder"}}
         recordings:
           type: array

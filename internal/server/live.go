@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,6 +90,10 @@ func (s *server) validateSettings(update registry.Settings) error {
 		} else {
 			values[key] = value
 		}
+	}
+	if address, err := url.Parse(values["webhook.url"]); err == nil && (address.User != nil || address.RawQuery != "") {
+		errs = append(errs, errors.New("webhook.url has a user or a query, which may be a credential, and backups have it in clear; "+
+			"set such a URL in the configuration and send SIGHUP"))
 	}
 	_, err := s.config.ApplyLiveSettings(values)
 	return errors.Join(append(errs, err)...)

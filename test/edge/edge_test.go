@@ -71,7 +71,7 @@ func startNginx(t *testing.T, sitePath, directory string, originHandlers ...http
 	require.NoError(t, err)
 	account, err := user.Current()
 	require.NoError(t, err)
-	config := "daemon off; user " + account.Username + "; pid pid; worker_processes 4; events {} http { access_log off;\n" +
+	config := "daemon off; error_log stderr; error_log error.log; user " + account.Username + "; pid pid; worker_processes 4; events {} http { access_log off;\n" +
 		"client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;\n" +
 		strings.NewReplacer("listen 8080", "listen "+address+" reuseport", "127.0.0.1:8079", reserveAddress(t),
 			"127.0.0.1:8201", origins[0], "127.0.0.1:8202", origins[1], "127.0.0.1:8203", origins[2],

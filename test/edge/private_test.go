@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -267,4 +268,20 @@ func TestTokenOfADeletedChannelGetsNothingOfItsSuccessor(t *testing.T) {
 	s.setChannel(1, channel.PlaybackSigned)
 	s.requireServed(s.signDirectory("key", getLateExpiry()))
 	s.requireRefused(former)
+}
+
+func TestFailedRequestLeavesNoTokenInTheErrorLog(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	getText := newTextGetter(startNginx(t, shippedEdgePath, directory, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	for _, file := range []string{"source/b1-1.0.ts", "thumbnail.jpg"} {
+		require.Contains(t, getText("/hls/finals/t~secret/"+file), "502 Bad Gateway")
+	}
+	log, err := os.ReadFile(filepath.Join(directory, "error.log"))
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "secret")
+	testenv.WaitUntil(t, time.Minute, "the access log names the failed origins", func() bool {
+		log, _ = os.ReadFile(filepath.Join(directory, "access.log"))
+		return regexp.MustCompile(`t~-/thumbnail.jpg .* "127\.0\.0\.1:\d+, .*" "502, `).Match(log)
+	})
 }

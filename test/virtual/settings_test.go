@@ -28,6 +28,8 @@ func TestSettingsApplyWithoutARestartAndOutlastOne(t *testing.T) {
 			"shard_count can be set only in":      {"shard_count": "8"},
 			"encoder.kind can be set only in":     {"encoder.kind": "ffmpeg"},
 			"needs secrets.webhook_secret_file":   {"webhook.url": "http://site.invalid"},
+			"backups have it in clear":            {"webhook.url": "http://site.invalid/events?token=secret"},
+			"a user or a query":                   {"webhook.url": "http://user:secret@site.invalid"},
 			"override of commit_interval has an ": {"commit_interval": ""},
 		} {
 			_, err := c.Admin.UpdateSettings(t.Context(), update)
