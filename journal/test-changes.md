@@ -317,3 +317,41 @@ No scenario file changed. The checker and the report only gained rules and figur
 
 `TestSmallPoolLeavesADegradedPath` is stricter, and passed 50 of 50 runs. `TestSourcesAreTimelyAfterACrashBesideASmallDisk` has a new workload, and its original remains an expected failure under another name, as does HAProxy's part of the interrupted segment.
 `startPublishers` also accepts a refusal for `write_rate`, which only one new test can cause. The other former expected failures have the same workloads and limits.
+
+## After 7bf5519
+
+A second reader, a model that wrote none of the changes, went through every changed line of the existing tests, test models and checker rules. Renamed parameters, and expected failures that now pass unchanged, are not listed.
+
+### Strictness was lost, and is restored
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| Checker | Parts in a rendition were a violation. With the new contract, none was reported even if the source had no parts. | `entry_mismatch` (`TestRenditionHasNoPartsOfASourceWithoutThem`) |
+| `TestLargeGOPOutlastsAStillScreen`, `TestGOPLargerThanASegmentOutlastsAStillScreen` | The GOPs of 20 and 40 MiB | Both are back, and pass the stricter check. |
+| `TestOneShortStillScreenLeavesPlayableSteps` | The last 8 positions of the test that it replaced | Back, and pass |
+| `TestStillScreenAmongLeadingPicturesShowsItsOwnPicture` | The gap of the former expected failure | Back, and passes |
+| `TestStreamStartsWithAKeyframeAtAnyFrame` | Every stream without `FollowsKeyframes` | `TestStreamThatDoesNotFollowTheSourcesKeyframesHasOneEachSecond` |
+| `nettest`: a receiver's link is reserved when a packet is sent | Nothing if only one end has a rate, as in the faults of one link. Otherwise a packet passes both links at once, and a receiver can exceed its rate by one queue (300 ms). No test held the model. | Accepted: the old model let one sender's queue delay the packets of others. `TestSendersShareTheRateOfTheirReceiver`, `TestQueueOfOneSenderDelaysNoPacketOfAnother` |
+
+### A new contract, checked as strictly
+
+| Test | Contract |
+| --- | --- |
+| `TestWindowKeepsItsLadderThroughAReconnectAndAChangeOfOwner` | A ladder belongs to a window, not to a broadcast. |
+| `TestBroadcastFromBeforeTheUpgradeGetsASession` | A window that release 0.3 opened follows the configuration, as it did there. |
+| `TestVariantsAdvanceTogetherAtTheLastResultOrTheDeadline` | The deadlines of [parts](parts.md); each is still checked to one commit. |
+| `TestPlayersWaitForAStartBuffer`, `TestHeldSourceIsServedWithin8SecondsOfItsSave` | The source as a variant stays near the renditions. Its own playlist keeps its times, or answers earlier. |
+| `TestHintedPartIsServedOnceItIsCommittedAndHiddenByABan` | Renditions have parts. |
+| `TestLargeSourceRunsOnlyInSpareMemory` | A 4K source is refused or waits for spare memory. It still does not fit one slot. |
+| `TestBothProgramsEncodeTheSameBytes` | Only with FFmpeg's scaler. `TestOwnScalerMatchesTheFilter` bounds the other's difference. |
+| `TestCostsAreLearnedByPictureSize` | Costs are keyed by size, with the same limits. |
+| `TestBackupRestoresRecordingsIntoAnotherCluster` | Recordings need the backup's stream key. The second reader made this change, which only adds a case. |
+| `test/players/watch.test.js` | The page has a timeline, and a change of quality keeps the position. The limits are the same. |
+| Checker: `window_short` | Not after an outdated segment, as the architecture states. The checker does not know `reconnect_window` and assumes 12 s, so with the default it excuses a short window 18 s early. |
+| Checker: segments with parts in every variant | The rules for fallbacks and content apply to each part, and a segment must equal its parts. |
+
+### As strict
+
+- `TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit` compares renditions with the saved source, and still compares that with the input.
+- `listOriginalFrames` repairs fewer timestamps, the players' FFmpeg has its default probe, and the dashboard's tests allow only `blob:` images of the same origin.
+- The edge's mock origins answer `cache-scope`, and the nonces of `chain_test.go` are as distant as random ones.

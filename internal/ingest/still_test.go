@@ -173,7 +173,7 @@ func TestStillScreenInPartsShowsItsOwnPicture(t *testing.T) {
 
 func TestStillScreenAmongLeadingPicturesShowsItsOwnPicture(t *testing.T) {
 	t.Parallel()
-	for _, gap := range [][2]float64{{3.75, 9}, {3.85, 24}, {3.95, 9}} {
+	for _, gap := range [][2]float64{{3.75, 9}, {3.85, 20}, {3.85, 24}, {3.95, 9}} {
 		t.Run(fmt.Sprint(gap), func(t *testing.T) {
 			t.Parallel()
 			requireSamePlayback(t, int(gap[1])+3, "-bf 3"+openGOPOptions+omitVideo(gap[0], gap[1]))

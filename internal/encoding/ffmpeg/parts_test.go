@@ -24,7 +24,7 @@ type testParts struct {
 }
 
 // newTestParts cuts the source in decode order before each of boundaries.
-func newTestParts(t *testing.T, boundaries ...int) *testParts {
+func newTestParts(t testing.TB, boundaries ...int) *testParts {
 	t.Helper()
 	segment := runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=60 -f lavfi -i sine=r=48000 -t 2 -vf "+numberedFrames+" -c:v libx264 -g 60 -sc_threshold 0 -b_strategy 0 -bf 3 -c:a aac -f mpegts -")
 	stream, err := mpegts.Demux(segment)
@@ -56,7 +56,7 @@ func (p *testParts) describe(firstIndex, index, outputIndex int) encoder.PartDes
 }
 
 // encode returns the worker's results of the parts from firstIndex on.
-func (p *testParts) encode(t *testing.T, firstIndex int) (results [][][]byte) {
+func (p *testParts) encode(t testing.TB, firstIndex int) (results [][][]byte) {
 	parts := make(chan encoder.SourcePart, len(p.parts))
 	for _, part := range p.parts {
 		parts <- part
@@ -130,6 +130,20 @@ func TestInvalidPartsAreRefused(t *testing.T) {
 		_, err := p.muxers[test.index](nil, p.describe(test.firstIndex, test.index, 1), test.result)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// FuzzMuxPart takes the bytes that a worker chooses. No HTTP handler surrounds the call, so a panic would end the server.
+func FuzzMuxPart(f *testing.F) {
+	p := newTestParts(f, 4, 8)
+	results := p.encode(f, 0)
+	f.Add(results[0][1], false)
+	f.Add(results[1][1], true)
+	f.Fuzz(func(t *testing.T, result []byte, isSecond bool) {
+		index := map[bool]int{true: 1}[isSecond]
+		if part, err := p.muxers[index](nil, p.describe(0, index, 1), result); err == nil {
+			require.NotEmpty(t, part)
+		}
+	})
 }
 
 func TestVerifierJudgesThePartsOfAStream(t *testing.T) {

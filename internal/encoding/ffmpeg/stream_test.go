@@ -85,6 +85,21 @@ func TestStreamStartsWithAKeyframeAtAnyFrame(t *testing.T) {
 	}
 }
 
+func TestStreamThatDoesNotFollowTheSourcesKeyframesHasOneEachSecond(t *testing.T) {
+	t.Parallel()
+	s := newTestStream(t, "-bf 0")
+	s.request.FollowsKeyframes, s.request.StartIndex, s.request.StartPTS = false, 38, s.video[38].PTS
+	s.sendFrames(s.video)
+	close(s.frames)
+	require.NoError(t, newEncoder(t).EncodeStream(t.Context(), s.request))
+	for outputIndex, output := range s.request.Outputs {
+		require.Len(t, s.outputs[outputIndex], 82/output.FrameDivisor)
+		for index, frame := range s.outputs[outputIndex] {
+			require.Equal(t, index*output.FrameDivisor%60 == 0, frame.IsKeyframe, "frame %d of output %d", index, outputIndex)
+		}
+	}
+}
+
 func TestStreamReturnsFramesBeforeItsSourceEnds(t *testing.T) {
 	t.Parallel()
 	s := newTestStream(t, "-bf 3")

@@ -31,7 +31,7 @@ func requirePlayableSteps(t *testing.T, checked *checkedSegmenter) {
 func TestOneShortStillScreenLeavesPlayableSteps(t *testing.T) {
 	t.Parallel()
 	for _, stillTicks := range []int64{second / 2, second, 12 * second / 10, 2 * second, 24 * second / 10, 3 * second, 38 * second / 10} {
-		for stillIndex := int64(3*61 - 8); stillIndex < 4*61-8; stillIndex++ {
+		for stillIndex := int64(3*61 - 8); stillIndex < 4*61; stillIndex++ {
 			for _, hasBFrames := range []bool{true, false} {
 				t.Run(fmt.Sprint(stillTicks, stillIndex, hasBFrames), func(t *testing.T) {
 					frames := slices.DeleteFunc(newReorderedModel(stillIndex, stillTicks), func(frame modelFrame) bool { return frame.captureTime >= 6*61*frameTicks+stillTicks-frameTicks })

@@ -338,11 +338,13 @@ func requireCompletePrerolls(t *testing.T, frameCount, stepTicks int64, frameSiz
 func TestLargeGOPOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
 	requireCompletePrerolls(t, 60, frameTicks, 1000, 20)
+	requireCompletePrerolls(t, 200, mpegtstest.AudioFrameTicks, 20<<20/200, 20)
 	requireCompletePrerolls(t, 400, mpegtstest.AudioFrameTicks, 28<<20/400-1000, 1500)
 }
 
 func TestGOPLargerThanASegmentOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
+	requireCompletePrerolls(t, 400, mpegtstest.AudioFrameTicks, 40<<20/400-1000, 1500)
 	requireCompletePrerolls(t, 3500, second/240, 100, 20)
 	requireCompletePrerolls(t, 449, frameTicks, media.MaxBitrate/8/30, 1500)
 }

@@ -32,6 +32,11 @@ func (ch *channel) hasVariantParts(s *segment) bool {
 func (ch *channel) checkVariantParts(s *segment) {
 	uploaded := ch.uploadedParts[uploadKey{s.upload.broadcast, s.upload.index}]
 	if !s.hasVariantParts || uploaded == nil {
+		for index := lowestIndex; index < len(s.entries); index++ {
+			if listed := ch.listedParts[entryKey{index, s.sequence}]; listed != nil && s.upload.partCount == 0 {
+				ch.reportViolation(entryMismatch, index, s.sequence, listed.parts[0].listedAt, "%d parts were listed, and %s has none", len(listed.parts), s.describeUpload())
+			}
+		}
 		return
 	}
 	parts := make([][]variantPart, len(s.entries)) // By playlist index.

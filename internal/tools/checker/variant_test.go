@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -164,6 +165,21 @@ func TestHistoriesWithPartsInEveryVariant(t *testing.T) {
 			require.GreaterOrEqual(t, verdict.Coverage.RenditionPartCount, int64(len(testLadder)*3*partsPerSegment-1))
 		})
 	}
+}
+
+func TestRenditionHasNoPartsOfASourceWithoutThem(t *testing.T) {
+	removeSourceParts := combineEdits(
+		editEvents(func(u *history.Upload) { u.Parts = nil }),
+		editResponses("source", 0, time.Hour, func(r *history.PlaylistResponse) {
+			r.Body = regexp.MustCompile(`#EXT-X-PART:.*\n`).ReplaceAll(r.Body, nil)
+		}))
+	events := slices.DeleteFunc(new(variantModel).recordEvents(), func(event history.Event) bool {
+		upload, isUpload := event.(history.Upload)
+		fetch, isFetch := event.(history.ObjectFetch)
+		_, isResult := event.(history.ResultUpload)
+		return isResult || isUpload && upload.IsOpen || isFetch && !strings.Contains(fetch.Path, "/source/")
+	})
+	requireKinds(t, "entry_mismatch", checkEvents(t, removeSourceParts(events)))
 }
 
 func TestOutcomeHasTheShareOfAPartlyPublishedSegment(t *testing.T) {
