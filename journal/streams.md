@@ -7,7 +7,7 @@ A rendition's [parts](parts.md) must be encoded within about a second, on worker
 ## Fed streams against GOP slices
 
 A **stream** is leased at a segment's first part and is sent each further one. A **GOP slice** is leased once the next keyframe is saved, and needs 1.5 s more deadline and hold-back.
-The commit "Lease one slice for each complete GOP" builds the slices, and the next one reverts it. Keyframes are 2 s apart, and each figure is one run unless it is a range.
+Commit 130bb17b builds the slices, and c1ba7c71 reverts it. Keyframes are 2 s apart, and each figure is one run unless it is a range.
 
 | | Fed streams (chosen) | GOP slices |
 | --- | --- | --- |

@@ -67,6 +67,7 @@ type Channel struct {
 	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
 	endedRevision int64
 	windowID      WindowID
+	hadParts      bool              // A segment of the window has had parts.
 	ladder        media.NamedLadder // Zero if windowID is; see ladder.go.
 	firstPreroll  []object.Ref      // The result of listFallbackPreroll for segments[0].
 	endedWindows  []*Channel        // Oldest first; see ended.go.

@@ -50,11 +50,12 @@ func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 		ended := NewChannel(c.settings, c.id)
 		ended.windowID, ended.segments, ended.firstPreroll, ended.activeAt = c.windowID, slices.Clone(c.segments), c.firstPreroll, c.activeAt
 		ended.firstSequence, ended.discontinuitySequence, ended.nextDueSequence = c.firstSequence, c.discontinuitySequence, c.GetNextSequence()
+		ended.hadParts = c.hadParts
 		ended.setLadder(c.ladder)
 		c.endedWindows = append(c.endedWindows, ended)
 	}
 	c.applyTrim(c.GetNextSequence())
-	c.windowID = id
+	c.windowID, c.hadParts = id, false
 	c.setLadder(ladder)
 }
 
@@ -75,6 +76,7 @@ func (c *Channel) applyDropWindow(id WindowID) {
 // codeWindows is the part of CodeFields that format version 4 has added for windows.
 func (c *Channel) codeWindows(codec *wire.Codec) {
 	wire.Int(codec, &c.windowID)
+	wire.Bool(codec, &c.hadParts)
 	if codeJSON(codec, &c.ladder); codec.IsDecoding() && c.ladder.Video != nil {
 		c.setLadder(c.ladder)
 	}

@@ -143,6 +143,9 @@ func (p PartPlaylist) HasParts() bool {
 	return p.findSource(sequence) != nil || newest != nil && !newest.Info.EndsInGOP && p.findSourceRecord(sequence) == nil
 }
 
+// HadParts reports whether any segment of the window has had parts, also one that is no longer listed.
+func (c *Channel) HadParts() bool { return c.hadParts }
+
 func (c *Channel) hasVariantParts() bool { return c.findNewestVariants() != nil }
 
 // findNewestVariants returns the state of the newest segment whose renditions have parts, or nil.

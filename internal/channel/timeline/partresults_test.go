@@ -368,3 +368,19 @@ func TestSourceVariantHasNoPartsWhileTheyWaitForAWholeSegment(t *testing.T) {
 	o.advance(6 * time.Second)
 	require.True(t, o.GetPartPlaylist(SourceIndex, o.windowID).HasParts())
 }
+
+func TestWindowKeepsAPartHoldBackAfterItsLastPart(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.save(o.newPartSource("a", 0, 8), 4)
+	for index := range int64(20) {
+		o.advance(media.TargetDuration)
+		whole := o.newPartSource("a", index+1, 8)
+		whole.Parts = nil
+		o.save(whole, 4)
+	}
+	restored := NewChannel(o.settings, 1)
+	require.NoError(t, wire.Decode(wire.Append(nil, wire.LatestVersion, o.Channel), wire.LatestVersion, restored))
+	text := string(restored.RenderMedia(0, ViewFilled))
+	require.Contains(t, text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=12.000\n#EXT-X-MEDIA-SEQUENCE:")
+	require.NotContains(t, text, "SEQUENCE:0\n#EXT-X-DISCONTINUITY-SEQUENCE")
+}

@@ -160,7 +160,7 @@ func (c *Channel) applyPart(record *Record, commit Commit) error {
 	if part.first != nil {
 		opened := &openSegment{sourceRecord: *part.first}
 		c.applyVariants(&opened.sourceRecord, commit)
-		c.open = opened
+		c.open, c.hadParts = opened, true
 	} else {
 		c.open.Object, c.open.Parts, c.open.Info.Keyframes = part.object, slices.Concat(c.open.Parts, part.addedParts), part.keyframes
 		c.open.Info.Duration, c.open.Info.FrameCount, c.open.Info.VideoSize = media.SumParts(c.open.Parts).Duration, part.frameCount, part.videoSize

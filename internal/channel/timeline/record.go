@@ -286,7 +286,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 		s.sealDelay = s.savedAt - c.open.savedAt
 	}
 	c.applyVariants(&s.sourceRecord, commit)
-	c.open, c.isSealing = nil, false
+	c.open, c.isSealing, c.hadParts = nil, false, c.hadParts || len(s.Parts) > 0
 	switch {
 	case source.resultTimeout == 0:
 		c.nextDueSequence = s.sequence + 1

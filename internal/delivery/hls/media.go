@@ -30,7 +30,11 @@ func renderSegments(p timeline.PartPlaylist) []byte {
 	text := append(make([]byte, 0, 192+(position.NextSequence-position.FirstSequence)*148), mediaHeader...)
 	if view <= timeline.ViewFilled {
 		// With HOLD-BACK, Media3 would adjust its speed to the dates, which lag after a reconnect.
-		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
+		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES"...)
+		if c.HadParts() { // Shaka requires the attribute in every reload once it has seen a part. The value is the default of HOLD-BACK.
+			text = appendDuration(append(text, ",PART-HOLD-BACK="...), 3*media.TargetDuration)
+		}
+		text = append(text, '\n')
 	}
 	text = appendSequenceTags(text, c, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {

@@ -155,7 +155,10 @@ func (ch *channel) addParts(index int, parsed *parsedPlaylist, response *history
 	if response.IsVariant {
 		newest = &p.variantPart
 	}
-	if p.partHoldBack = max(p.partHoldBack, parsed.partHoldBack); !response.IsCached && position.isBefore(newest.partPosition) &&
+	if parsed.partTarget > 0 { // A playlist that has lost its parts has a longer hold-back.
+		p.partHoldBack = max(p.partHoldBack, parsed.partHoldBack)
+	}
+	if !response.IsCached && position.isBefore(newest.partPosition) &&
 		(newest.count > 0 || response.IsVariant) && newest.knownAt < response.Start {
 		ch.reportViolation(playlistStale, index, newest.sequence, response.End,
 			"%s answered a request from %v with fewer than the %d parts that were listed by %v", response.Server, response.Start, newest.count, newest.knownAt)

@@ -21,7 +21,7 @@ export function parsePlaylist(text) {
   return {
     entries: Array.from(text.matchAll(entryPattern), ({groups}, index) => parseEntry(groups, firstSequence + index)),
     isEnded: text.includes('#EXT-X-ENDLIST'),
-    partHoldBack: Number(text.match(/PART-HOLD-BACK=([\d.]+)/)?.[1] ?? 0),
+    partHoldBack: text.includes('#EXT-X-PART-INF') ? Number(text.match(/PART-HOLD-BACK=([\d.]+)/)[1]) : 0,
     header: text.slice(0, text.indexOf('#EXT-X-MEDIA-SEQUENCE')),
     footer: text.match(/^#EXT-X-(PRELOAD-HINT|RENDITION-REPORT):.*\n/gm)?.join('') ?? '',
   };

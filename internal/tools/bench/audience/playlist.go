@@ -60,7 +60,7 @@ func parseMediaPlaylist(text string) mediaPlaylist {
 		case tag == "#EXTINF":
 			seconds, _, _ := strings.Cut(value, ",")
 			next.duration, _ = time.ParseDuration(seconds + "s")
-		case tag == "#EXT-X-SERVER-CONTROL":
+		case tag == "#EXT-X-SERVER-CONTROL" && strings.Contains(text, "#EXT-X-PART-INF"):
 			p.partHoldBack, _ = time.ParseDuration(findAttribute(value, "PART-HOLD-BACK=") + "s")
 		case tag == "#EXT-X-PART":
 			part := entry{sequence: p.getNextSequence(), uri: strings.Trim(findAttribute(value, "URI="), `"`), isPart: true, isLaterPart: len(next.parts) > 0}

@@ -1,0 +1,7 @@
+# Shaka froze when a playlist lost its parts
+
+- **Showed:** after one GOP of 6 s, or a reconnect in standard mode, Shaka failed every reload with error 4023.
+- **Cause:** once it has seen a part, it requires `PART-HOLD-BACK`, which the playlist had dropped.
+- **Fix:** a window that has had parts keeps the attribute, with the standard hold-back of 12 s as its value.
+- **Remains:** viewers stall once at that change, because whole segments are listed later than their buffer lasts.
+- **Test:** `TestWindowKeepsAPartHoldBackAfterItsLastPart`.
