@@ -110,7 +110,8 @@ func (s *server) buildStorage() (err error) {
 	s.replica, err = replica.Open(replica.Options{
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
-		Membership: s.membership, Health: s.health, IsCPUBusy: s.admission.IsCPUBusy, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
+		Membership: s.membership, Health: s.health, IsCPUBusy: s.admission.IsCPUBusy, HasLongQueues: s.health.HasLongQueues,
+		GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Format: &s.format, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
@@ -141,6 +142,7 @@ func (s *server) buildScheduling() (err error) {
 			settings, _ := s.registry.GetChannel(id)
 			return settings.Protected
 		},
+		HasLongQueues: s.health.HasLongQueues,
 		GetBottleneck: s.getBottleneck, ForbidsHedges: s.forbidsWorkerHedges.Load, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

@@ -41,11 +41,11 @@ func (s *server) newHedgeFilter() func(context.Context, ingest.SegmentID) bool {
 	}
 }
 
-// updateWorkerHedges forbids workers' hedges while this server lacks CPU time for a reason that the others share. Each
-// hedge would cost one of them a TLS handshake, and be no faster (journal/survivors.md).
+// updateWorkerHedges forbids workers' hedges while this server lacks CPU time or bandwidth for a reason that the others share. Each
+// hedge would cost one of them a TLS handshake and a transfer, and be no faster (journal/survivors.md).
 func (s *server) updateWorkerHedges(view *cluster.View) {
 	isShared := s.controller.IsClusterSaturated() || slices.ContainsFunc(view.Servers, func(server cluster.Server) bool { return !server.IsResponsive() })
-	s.forbidsWorkerHedges.Store(isShared && view.GetSelf().IsResponsive() && s.admission.LacksCPUHeadroom())
+	s.forbidsWorkerHedges.Store(s.health.HasLongQueues() || isShared && view.GetSelf().IsResponsive() && s.admission.LacksCPUHeadroom())
 }
 
 // queryPendingSegments reports for each segment whether a responsive server has a request for it in progress.

@@ -73,7 +73,11 @@ func (m *Monitor) probeDistantPeers(ctx context.Context, probes *sync.WaitGroup)
 		if m.workedAt < m.now { // The fault is at this end, or the cluster is overloaded.
 			l.silentSince = 0
 		}
-		if l.silentSince > 0 && m.now-l.silentSince >= stallTicks || l.dials.isBlocked() && !m.hasLateLinks {
+		maxSilence := stallTicks
+		if m.HasLongQueues() { // A full queue drops packets, and their retransmissions back off.
+			maxSilence = minAccusationTicks
+		}
+		if l.silentSince > 0 && m.now-l.silentSince >= maxSilence || l.dials.isBlocked() && !m.hasLateLinks {
 			l.failure.extend(m.now, accusationPolicy)
 		}
 		if isThorough && m.now%paddingTicks == 0 {

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
@@ -52,8 +53,9 @@ type Options struct {
 
 // Monitor probes this server's peers and answers their probes. It implements cluster.Health.
 type Monitor struct {
-	options   Options
-	processID uint64
+	options       Options
+	processID     uint64
+	hasLongQueues atomic.Bool
 
 	mutex           sync.Mutex
 	now             tick

@@ -15,6 +15,8 @@ const (
 	minQueueDelay = timing.Tick / 2
 	// A link has queues while minQueuedShare of about the latest queueWindow timely probes have waited.
 	minQueuedShare, queueWindow = 0.1, 64
+	// From minLongQueuedShare, the links are so full that extra traffic would make most transfers late.
+	minLongQueuedShare = 0.5
 	// minimumWindow is the number of probes over which the minimum follows a longer path.
 	minimumWindow = 1024
 	// minSentShare of its neighbors' mean rate is what a server must send to count as busy.
@@ -50,11 +52,14 @@ func (m *Monitor) updateTraffic(totalByteCount int64) {
 	oldest := &m.totalByteCounts[m.now%windowTicks]
 	own := traffic{sentByteCount: totalByteCount - *oldest}
 	*oldest = totalByteCount
-	var queuedCount, heardCount, confirmingCount int
+	var queuedCount, longQueuedCount, heardCount, confirmingCount int
 	var peerByteCount int64
 	for _, l := range m.links {
 		if l.queues.queuedShare >= minQueuedShare {
 			queuedCount++
+		}
+		if l.queues.queuedShare >= minLongQueuedShare {
+			longQueuedCount++
 		}
 		if m.now-l.heardAt < windowTicks {
 			heardCount, peerByteCount = heardCount+1, peerByteCount+l.traffic.sentByteCount
@@ -66,6 +71,7 @@ func (m *Monitor) updateTraffic(totalByteCount int64) {
 	own.seesQueues = 2*queuedCount > len(m.links)
 	own.isBusy = !m.isStarved && 2*confirmingCount > len(m.links) && float64(own.sentByteCount*int64(heardCount)) >= minSentShare*float64(peerByteCount)
 	m.traffic = own
+	m.hasLongQueues.Store(own.isBusy && 2*longQueuedCount > len(m.links))
 }
 
 // IsBusy reports whether this server carries its share in a cluster whose links all have queues.
@@ -74,6 +80,10 @@ func (m *Monitor) IsBusy() bool {
 	defer m.mutex.Unlock()
 	return m.traffic.isBusy
 }
+
+// HasLongQueues reports whether this server is busy, and most of its probes wait. A late transfer is then no sign of a
+// fault, and a hedge, a relay or a picture check would delay the others.
+func (m *Monitor) HasLongQueues() bool { return m.hasLongQueues.Load() }
 
 // isExcused reports whether the peer's late probes come from a load that all servers have.
 func (l *link) isExcused(now tick) bool {

@@ -214,6 +214,10 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 			d.scheduler.FeedSegment(now, update)
 		}
 	}
+	if d.options.HasLongQueues != nil && d.options.HasLongQueues() {
+		d.scheduler.ReportCongestion(now)
+		d.verification.ReduceRate(now)
+	}
 	d.scheduler.Tick(now)
 	actions := d.scheduler.TakeActions(now)
 	for _, action := range actions {

@@ -43,9 +43,6 @@ type dueCheck struct {
 
 // queueChecks offers each contribution to a published result to the policy, and its channel to the trials.
 func (d *Dispatcher) queueChecks(grant *workerproto.Grant, complete result, published object.Ref) {
-	if d.getBottleneck() != "" { // A check transfers the source and the result once more. It stays due.
-		return
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.trialJobs.publishedChannel = complete.id.Channel

@@ -21,6 +21,11 @@ const (
 
 func (s *Scheduler) isCongested() bool { return s.now < s.congestedUntil }
 
+// ReportCongestion tells the scheduler that the server's links are nearly full, before many transfers are late.
+func (s *Scheduler) ReportCongestion(now time.Duration) {
+	s.congestedUntil = max(s.congestedUntil, now+congestionHold/4)
+}
+
 // reviewCongestion is called by each sweep.
 func (s *Scheduler) reviewCongestion() {
 	var busyWorkerCount, lateWorkerCount, lateAttemptCount int

@@ -27,6 +27,8 @@ const (
 	retryDelay = media.TargetDuration / 2
 	// peakRateFactor limits the rate of checks, relative to the usual one, when many workers join together.
 	peakRateFactor = 2
+	// reducedRateFactor replaces peakRateFactor while the links are nearly full.
+	reducedRateFactor = 0.25
 	// minBurst is the number of checks that can start at once in a small pool.
 	minBurst = 8
 )
@@ -56,8 +58,9 @@ type Policy struct {
 	workersByPool map[string]workerList
 	detached      detachedWorkers
 
-	tokens     float64 // Checks that may start now.
-	refilledAt time.Duration
+	tokens       float64 // Checks that may start now.
+	refilledAt   time.Duration
+	reducedUntil time.Duration // See ReduceRate.
 	// alertUntil ends the shorter intervals after a removal. Faults are correlated, as after a bad update.
 	alertUntil time.Duration
 }
@@ -139,10 +142,16 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 	return check
 }
 
+// ReduceRate makes checks rarer for a while. Each transfers a source and a result once more.
+func (p *Policy) ReduceRate(now time.Duration) { p.reducedUntil = now + media.TargetDuration }
+
 // takeToken reports whether the rate limit allows another check, and counts it.
 func (p *Policy) takeToken(now time.Duration, isVerified bool) bool {
 	rate := peakRateFactor * float64(max(len(p.workersByID), minBurst)) / Interval.Seconds()
 	burst := max(minBurst, rate)
+	if now < p.reducedUntil {
+		rate *= reducedRateFactor / peakRateFactor
+	}
 	p.tokens, p.refilledAt = min(burst, p.tokens+rate*(now-p.refilledAt).Seconds()), now
 	// Workers that are new or accused go first: the others leave them half of the burst.
 	if p.tokens < 1 || (isVerified && p.tokens < burst/2) {

@@ -35,6 +35,13 @@ func (h *hedgeTimer) getDelay() time.Duration {
 	return max(latencyFactor*h.getMeanLatency(), minHedgeDelay)
 }
 
+func (r *Replica) getHedgeDelay(timer *hedgeTimer) time.Duration {
+	if r.options.HasLongQueues != nil && r.options.HasLongQueues() {
+		return max(timer.getDelay(), timing.Failure)
+	}
+	return timer.getDelay()
+}
+
 // addLatency may lose a concurrent sample, which is harmless in a mean.
 func (h *hedgeTimer) addLatency(latency time.Duration) {
 	mean := h.meanLatency.Load()

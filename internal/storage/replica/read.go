@@ -296,7 +296,7 @@ func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buf
 			f.pending, f.transferTime = append(f.pending, t), max(f.transferTime, t.estimateTransferTime(f.ref.Size))
 			f.cancels = append(f.cancels, t.startGet(f.ref, f.class, func(content *buffer.Buffer, err error) { f.outcomes <- getOutcome{t, content, err} }))
 		}
-		content, answered := f.waitForHedge(r.readHedging[f.class].getDelay() + f.transferTime)
+		content, answered := f.waitForHedge(r.getHedgeDelay(&r.readHedging[f.class]) + f.transferTime)
 		if content != nil {
 			return content
 		} else if len(batch) == 1 && !slices.Contains(answered, batch[0]) {

@@ -49,6 +49,8 @@ type Options struct {
 	Health               cluster.Health
 	// IsCPUBusy, if set, reports whether this server has no CPU time to spare for repair.
 	IsCPUBusy func() bool
+	// HasLongQueues, if set, reports whether the links are too full for early hedges.
+	HasLongQueues func() bool
 	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.

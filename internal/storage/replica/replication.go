@@ -82,7 +82,7 @@ type replication struct {
 // replicate runs w until it is confirmable, and records its latency until two hosts have a copy.
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
-	w.set, w.hedgeDelay, w.outcomes = r.getTargets(), hedging.getDelay(), make(chan putOutcome, maxPutsPerWrite)
+	w.set, w.hedgeDelay, w.outcomes = r.getTargets(), r.getHedgeDelay(hedging), make(chan putOutcome, maxPutsPerWrite)
 	w.budgets = &r.budgets
 	w.set.compareSpace()
 	w.lastWritable = w.set.listLastWritable()
