@@ -213,7 +213,8 @@ func (s *server) buildHandlers() (err error) {
 	}
 	s.usage = usage.New(usage.Options{ServerName: s.config.Name, TakeUsage: s.dispatcher.TakeUsage, Store: s.metadata, Logger: s.logger, Registerer: s.metrics})
 	s.reporter = webhook.NewReporter(webhook.ReporterOptions{
-		IsEnabled: s.hasWebhook, ListPublishers: s.shards.ListPublishers, IsLive: s.registry.IsLive, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,
+		IsEnabled:      func() bool { return s.hasWebhook() && s.format.GetVersion() >= 4 }, // A controller of release 0.3 supersedes no event.
+		ListPublishers: s.shards.ListPublishers, IsLive: s.registry.IsLive, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,
 	})
 	s.admin, err = admin.NewHandler(admin.Options{
 		DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder,

@@ -163,7 +163,7 @@ secrets:
   archive_credentials_file: ""
 
 webhook:
-  # Receives broadcast.started, broadcast.ended and recording.ready. If empty, no events are recorded.
+  # Receives the events broadcast.*, publisher.* and recording.ready. If empty, no events are recorded.
   url: ""
   # An event is discarded after delivery has been pending for this long.
   max_age: 24h

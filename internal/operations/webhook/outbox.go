@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -46,7 +48,25 @@ type outbox struct {
 	mutex        sync.Mutex
 	storedEvents map[string]pendingEvent // By key.
 	// queues has an entry, by channel name, exactly while a goroutine serves that channel.
-	queues map[string][]pendingEvent
+	queues map[string]*eventQueue
+}
+
+// eventQueue holds the events of a channel that follow the one being delivered.
+type eventQueue struct {
+	events []pendingEvent
+	added  chan struct{}
+}
+
+// supersedes reports whether a later event of a channel replaces an earlier one while its delivery fails. So a receiver that
+// rejects the publisher's events gets the others in time, and refusals, which anybody can cause, do not accumulate.
+func supersedes(laterType, earlierType string) bool {
+	switch earlierType {
+	case channel.EventRefused:
+		return true
+	case channel.EventStarving, channel.EventRecovered:
+		return laterType != channel.EventRefused
+	}
+	return false
 }
 
 func newOutbox(sender *Sender) *outbox {
@@ -56,7 +76,7 @@ func newOutbox(sender *Sender) *outbox {
 		failureLog:   rate.Sometimes{Interval: timing.Session},
 		finishedKeys: make(chan string, maxDeleteBatchSize),
 		storedEvents: map[string]pendingEvent{},
-		queues:       map[string][]pendingEvent{},
+		queues:       map[string]*eventQueue{},
 	}
 }
 
@@ -95,11 +115,14 @@ func (o *outbox) applyChange(ctx context.Context, change kv.Change) {
 			o.options.Logger.Error("webhook event is malformed", "key", event.entry.Key, "error", err)
 			event.pendingSince = time.Time{}
 		}
-		queue, isServed := o.queues[event.Channel]
-		o.queues[event.Channel] = append(queue, event)
-		if !isServed {
-			o.group.Go(func() { o.serveChannel(ctx, event.Channel) })
+		queue := o.queues[event.Channel]
+		if queue == nil {
+			queue = &eventQueue{added: make(chan struct{}, 1)}
+			o.queues[event.Channel] = queue
+			o.group.Go(func() { o.serveChannel(ctx, event.Channel, queue) })
 		}
+		queue.events = append(queue.events, event)
+		notify.Send(queue.added)
 	}
 }
 
@@ -107,12 +130,44 @@ func (o *outbox) takeEvent(channelName string) (event pendingEvent, found bool) 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	queue := o.queues[channelName]
-	if len(queue) == 0 {
+	if len(queue.events) == 0 {
 		delete(o.queues, channelName)
 		return event, false
 	}
-	o.queues[channelName] = queue[1:]
-	return queue[0], true
+	event, queue.events = queue.events[0], queue.events[1:]
+	return event, true
+}
+
+// takeSuperseded removes the superseded events from the queue behind a failed one, and reports whether that is superseded too.
+func (o *outbox) takeSuperseded(failed pendingEvent, queue *eventQueue) (keys []string, isSuperseded bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var kept []pendingEvent
+	isSupersededByKept := func(event pendingEvent) bool {
+		return slices.ContainsFunc(kept, func(later pendingEvent) bool { return supersedes(later.Type, event.Type) })
+	}
+	for _, event := range slices.Backward(queue.events) {
+		if strings.HasPrefix(event.Type, "publisher.") && isSupersededByKept(event) {
+			keys = append(keys, event.entry.Key)
+		} else {
+			kept = append(kept, event)
+		}
+	}
+	slices.Reverse(kept)
+	queue.events = kept
+	return keys, isSupersededByKept(failed)
+}
+
+// finishEvents returns false if ctx ends first.
+func (o *outbox) finishEvents(ctx context.Context, keys ...string) bool {
+	for _, key := range keys {
+		select {
+		case o.finishedKeys <- key:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 func (o *outbox) isStored(key string) bool {
@@ -122,32 +177,45 @@ func (o *outbox) isStored(key string) bool {
 	return isStored
 }
 
-func (o *outbox) serveChannel(ctx context.Context, channelName string) {
+func (o *outbox) serveChannel(ctx context.Context, channelName string, queue *eventQueue) {
 	for {
 		event, found := o.takeEvent(channelName)
-		if !found || o.deliverEvent(ctx, event) != nil {
-			return
-		}
-		select {
-		case o.finishedKeys <- event.entry.Key:
-		case <-ctx.Done():
+		if !found || o.deliverEvent(ctx, event, queue) != nil || !o.finishEvents(ctx, event.entry.Key) {
 			return
 		}
 	}
 }
 
-// deliverEvent returns nil once the event is delivered, expired, or deleted by another controller.
-func (o *outbox) deliverEvent(ctx context.Context, event pendingEvent) error {
+// deliverEvent returns nil once the event is delivered, expired, superseded, or deleted by another controller.
+func (o *outbox) deliverEvent(ctx context.Context, event pendingEvent, queue *eventQueue) error {
 	for attemptIndex, delay := uint64(0), minRetryDelay; ; attemptIndex, delay = attemptIndex+1, min(2*delay, maxRetryDelay) {
 		if err := o.requestSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		isFinished := o.attemptDelivery(ctx, event, attemptIndex)
 		o.requestSlots.Release(1)
-		if isFinished {
+		if isFinished || o.waitUntilSuperseded(ctx, event, queue, addJitter(delay)) {
 			return nil
 		}
-		waitForRetry(ctx, delay)
+	}
+}
+
+// waitUntilSuperseded returns false after timeout, or when ctx ends.
+func (o *outbox) waitUntilSuperseded(ctx context.Context, event pendingEvent, queue *eventQueue, timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
+		keys, isSuperseded := o.takeSuperseded(event, queue)
+		if o.finishEvents(ctx, keys...); isSuperseded {
+			return true
+		}
+		select {
+		case <-queue.added:
+		case <-timer.C:
+			return false
+		case <-ctx.Done():
+			return false
+		}
 	}
 }
 
@@ -187,12 +255,10 @@ func (o *outbox) deleteFinishedEvents(ctx context.Context) {
 			if _, _, err := o.options.Store.Commit(ctx, transaction); err == nil {
 				break
 			}
-			waitForRetry(ctx, minRetryDelay)
+			monotonic.Sleep(ctx, addJitter(minRetryDelay))
 		}
 	}
 }
 
-// waitForRetry waits for a random time between half of delay and delay, or until ctx ends.
-func waitForRetry(ctx context.Context, delay time.Duration) {
-	monotonic.Sleep(ctx, delay/2+rand.N(delay/2))
-}
+// addJitter returns a random time between half of delay and delay.
+func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay/2) }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -98,7 +99,8 @@ func (f *fixture) acceptAll() {
 
 func (f *fixture) commitEvents(channelName string, ids ...string) {
 	for _, id := range ids {
-		value, err := json.Marshal(channel.Event{ID: id, Channel: channelName})
+		eventType, _, _ := strings.Cut(id, "#") // An ID may start with a type.
+		value, err := json.Marshal(channel.Event{ID: id, Type: eventType, Channel: channelName})
 		require.NoError(f.t, err)
 		_, _, err = f.store.NewClient().Commit(f.t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: channel.EventKeyPrefix + id, Value: value}}})
 		require.NoError(f.t, err)
@@ -119,6 +121,44 @@ func (f *fixture) requireAfter(duration time.Duration, expectedStoredCount int, 
 func TestSignatureMatchesOpenSSL(t *testing.T) {
 	// printf 'id.1700000000.{}' | openssl dgst -sha256 -hmac secret
 	require.Equal(t, "v1=1817a60734e06caa151062b272ac98dfad792db7496e114b135a1093ecd9fa5a", ComputeSignature("secret", "id", "1700000000", []byte("{}")))
+}
+
+// A receiver that was written for release 0.3 may reject these types, and anybody can cause a refusal.
+func TestFailingPublisherEventDelaysNoBroadcastEvent(t *testing.T) {
+	ids := []string{"publisher.refused#1", "publisher.refused#2", "publisher.starving#1", "publisher.recovered#1", "publisher.refused#3"}
+	statusByID := map[string]int{}
+	for _, id := range ids {
+		statusByID[id] = http.StatusBadRequest
+	}
+	runWithFixture(t, statusByID, func(_ *testing.T, f *fixture) {
+		f.setController(1)
+		f.commitEvents("news", ids[:2]...)
+		f.requireAfter(time.Second, 1)
+		f.commitEvents("news", ids[2:]...)
+		f.requireAfter(10*time.Minute, 2) // A refusal says nothing about the pace.
+		f.commitEvents("news", "broadcast.ended")
+		f.requireAfter(time.Millisecond, 0, "broadcast.ended")
+	})
+}
+
+func TestRefusalsDoNotAccumulateInAnOutage(t *testing.T) {
+	runWithFixture(t, map[string]int{"broadcast.started": http.StatusServiceUnavailable}, func(_ *testing.T, f *fixture) {
+		f.setController(1)
+		f.commitEvents("news", "broadcast.started", "broadcast.ended", "publisher.refused#1", "publisher.refused#2", "publisher.refused#3")
+		f.requireAfter(time.Minute, 3)
+		f.acceptAll()
+		f.requireAfter(time.Minute, 0, "broadcast.started", "broadcast.ended", "publisher.refused#3")
+	})
+}
+
+func TestPublisherEventsAreRetriedUntilTheyAreSuperseded(t *testing.T) {
+	runWithFixture(t, map[string]int{"publisher.starving": http.StatusServiceUnavailable}, func(_ *testing.T, f *fixture) {
+		f.setController(1)
+		f.commitEvents("news", "publisher.refused#1", "publisher.refused#2", "publisher.starving")
+		f.requireAfter(time.Minute, 1, "publisher.refused#1", "publisher.refused#2")
+		f.acceptAll()
+		f.requireAfter(time.Minute, 0, "publisher.refused#1", "publisher.refused#2", "publisher.starving")
+	})
 }
 
 func TestFailingEventBlocksOnlyItsChannel(t *testing.T) {
