@@ -8,7 +8,7 @@ func (c *Channel) HasObjectBelow(revision int64) bool {
 	return len(c.segments) > 0 && c.segments[0].Object.Revision < revision
 }
 
-// PrepareWithdrawal reports whether the window predates the end of a ban. The next Propose then withdraws it,
+// PrepareWithdrawal reports whether the window predates the end of a ban. Propose then withdraws it,
 // and no request may be proposed before that.
 func (c *Channel) PrepareWithdrawal(banEndRevision int64) (isPending bool) {
 	if c.HasObjectBelow(banEndRevision) && c.settings.Format.GetVersion() >= 4 {
@@ -18,6 +18,10 @@ func (c *Channel) PrepareWithdrawal(banEndRevision int64) (isPending bool) {
 }
 
 func (c *Channel) proposeWithdrawal(records []Record) []Record {
+	if c.hasRequestRecord { // That record, such as the seal of the open segment, is committed first.
+		c.hasRequestRecord, c.wakeAt = false, 0
+		return records
+	}
 	if !c.isEnded {
 		records = append(records, Record{Kind: KindTimeout, Channel: c.id})
 	}
@@ -26,6 +30,5 @@ func (c *Channel) proposeWithdrawal(records []Record) []Record {
 
 func (c *Channel) applyWithdrawal() {
 	c.applyTrim(c.GetNextSequence())
-	c.open, c.isSealing = nil, false
 	c.nextDueSequence, c.endedWindows, c.isHeld, c.isWithdrawing = c.firstSequence, nil, false, false
 }

@@ -185,7 +185,10 @@ func (c *Channel) applyVariants(next *sourceRecord, commit Commit) {
 }
 
 // IsSealing reports whether ProposeSeal must precede the next Propose.
-func (c *Channel) IsSealing() bool { return c.isSealing && !c.hasRequestRecord && !c.isWithdrawing }
+// It also precedes a withdrawal, since streams and their results name a segment only by its sequence number.
+func (c *Channel) IsSealing() bool {
+	return (c.isSealing || c.isWithdrawing && c.open != nil) && !c.hasRequestRecord
+}
 
 // ProposeSeal completes the open segment as it is, and calls selectJobs for it.
 func (c *Channel) ProposeSeal(now time.Duration, selectJobs SelectFunc) Record {

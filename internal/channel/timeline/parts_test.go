@@ -160,6 +160,7 @@ func TestOpenSegmentHoldsTheFloorUntilABanWithdrawsIt(t *testing.T) {
 	require.Equal(t, int64(100), o.FindOldestRevision(100))
 	_, err := o.follower.FindPart(SourceIndex, PartPosition{Sequence: 1})
 	require.ErrorIs(t, err, ErrPartNotFound)
+	require.EqualValues(t, 2, o.follower.GetNextSequence(), "the open segment's number is used again")
 }
 
 func TestBlockingReloadByPart(t *testing.T) {
