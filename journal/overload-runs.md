@@ -28,6 +28,16 @@ Each ran alone, with no violation or stall.
 
 **`server-faults` became worse.** Sources took 4.0 s at the wipe and 2.5 s at the partition, against under 1.2 s and 1.7 s. The cause was not traced.
 
+Three shorter pairs on 7bf5519 had no violation or stall: 85 s, 15 + 17 CPUs, a wipe at 25 s and a partition at 60 s. In two of the new runs, a returning server was called slow and lowered its weight.
+
+| Seed | Slowest source, ms: 5d09251 | 7bf5519 |
+| --- | --- | --- |
+| 70 | 1,797 | 1,970 |
+| 71 | 1,536 | 2,153 |
+| 72 | 2,382 | 2,685 |
+
+`missed_share` was at most 0.0002 against 0.0007, and memory 2.4 to 2.5 against 2.5 to 2.9 GB.
+
 ## Failed runs
 
 All had stalls. All but 5d09251's `uneven-pool` with seed 51 were also invalid, because the load tool fell behind. None was traced.

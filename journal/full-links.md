@@ -1,0 +1,56 @@
+# Links that are nearly full
+
+## Problem
+
+With 1,000 channels on 48 servers whose links would be 80% full, the cluster collapsed within 10 s and stayed there ([run 3](separate-machines.md)).
+It shed everything above 160p30, which needs half of the bytes, and still sent 17.5 MB per segment. Without the limit on the links, the same machines passed with 18.6 MB.
+
+A link that full has a queue of over 150 ms now and then. Late probes made its server slow, and it returned with a weight of 0.05. The servers with a full weight then had 32 channels instead of 21, and became slow in turn.
+Each verdict also cost bytes: its viewers read through other servers, its objects were repaired, its jobs began again, and stalled streams went through relays.
+
+## Reproducing it
+
+Virtual time did not show it at first. The simulated network reserved a receiver's queue for the instant at which a packet would leave the sender's, so every peer of a congested server looked congested, and nobody accused anyone.
+With that corrected, 20 servers with 21 channels each, `--payload-scale 0.04` and links of 900 Mbit/s before scaling collapsed in the same way. Twelve servers did not, with the earlier model.
+
+Single runs of 52 s, each with one mechanism turned off:
+
+| Turned off | Violations | `capacity_share` | Recovers |
+| --- | --- | --- | --- |
+| Nothing | 337 | 0.09 | No |
+| Relays | 97 | 0.30 | No |
+| Workers' and the scheduler's hedges | 301 | 0.08 | No |
+| Picture checks | 351 | 0.13 | No |
+| Slow verdicts | 47 | 0.44 | No |
+| Slow verdicts and weights | 14 | 0.76 | Yes |
+| All of these | 1 | 0.99 | No episode |
+
+All rows include an attempt that was then dropped, the first of the next table.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| An overloaded server with more than an equal share lowers its weight only to the mean | No gain: 0.03 became 0.14 on 30 servers, and neither recovered. Beside the chosen rule it tripled the misses. Dropped. |
+| Copies follow the effective weights, as shards do | Kept. The raw weights had let a server get 20 times another's copies. Not measured by itself. |
+| **A server that sends at least 75% of its neighbors' mean, while most of those see queues, is busy: it is not accused unless it is silent, and keeps its weight** | Chosen: 9 violations and 0.91. With links 7% too small it sheds and recovers. A server with half of the others' link still gives up its work. |
+| Pace all large transfers below the link's rate, so that probes and playlists pass them | Not built. It needs the rate. A wrong estimate during a lack of CPU time would halve a survivor's throughput, and a setting is no safe default. It is the next thing to try. |
+
+A queue counts only on probes that are in time, because a fault explains late ones too. So a distant or lossy server in an idle cluster is judged as before.
+
+## Extra traffic
+
+The start and the loss of workers still caused episodes, in which hedges, shorter slices, relays and checks raised 18 MB to 22. With one server in six at 70% of the link, turning off any one or two of those changed nothing beyond the noise, and turning off all gave no violation and 0.94.
+So while half of a busy server's probes wait, it hedges copies only after 1 s, forbids workers' hedges, tells its scheduler that it is congested, waits 3 s before it relays, and checks pictures at a quarter of the rate.
+
+| Share of waiting probes | `capacity_share`, two seeds | Violations |
+| --- | --- | --- |
+| Never; other seeds | 0.88, 0.53 | 9, 11 |
+| 0.25 | 0.81, 0.64 | 17, 18 |
+| **0.5** | 0.93, 0.84 | 16, 16 |
+
+That is weak evidence by itself. On separate machines with links 70% full, it took `capacity_share` from 0.62 to 0.89 and the violations from 120 to 25, but those were single runs on different VMs.
+
+## Open
+
+At 70%, a mass start or a server's failure still costs late listings, and misses of 10 to 25% for 10 s before the cluster sheds. It then sheds far more than it needs, for 20 s.
