@@ -165,9 +165,9 @@ func (c *frameCollector) repairAudio(config aac.AudioConfig, exactDuration time.
 		audio[index].DTS = audio[index].PTS
 	}
 	// A track that lasts as long as the video is only offset from it, and the neighbors cover the rest.
-	// They also cover what follows the end of the DTS.
-	first, last := audio[0].PTS, audio[len(audio)-1].PTS
-	if last-first > endDTS-startDTS-maxAudioShortfall || first <= startPTS+aac.MaxAudioGap && last > endDTS-aac.MaxAudioGap-aac.GetAudioTicks(audio[0].Data) {
+	// They also cover what follows the end of the DTS, and the previous one's last frame may reach into this segment.
+	first, last, maxStep := audio[0].PTS, audio[len(audio)-1].PTS, aac.GetAudioTicks(audio[0].Data)+aac.MaxAudioGap
+	if last-first > endDTS-startDTS-maxAudioShortfall || first <= startPTS+maxStep && last > endDTS-maxStep {
 		startPTS, endPTS = first, last
 	}
 	// The segment gets the configuration that most of it has.

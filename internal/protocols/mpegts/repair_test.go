@@ -1,0 +1,35 @@
+package mpegts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// See journal/bugs/long-audio-frames-get-silence.md.
+func TestAudioMayStartOneLongFrameAfterTheVideo(t *testing.T) {
+	const second, audioFrameTicks = media.TicksPerSecond, 1024 * media.TicksPerSecond / 8000
+	audioFrame := mpegtstest.NewAudioFrame(t, 0, 10).Data
+	audioFrame[2] = audioFrame[2]&^0x3c | 11<<2 // The ADTS index of 8 kHz.
+	require.EqualValues(t, audioFrameTicks, aac.GetAudioTicks(audioFrame))
+	inspect := func(audioDelay int64) error {
+		// The pictures follow their DTS by 0.8 s, as after a still screen among B-frames, and the audio ends with the DTS.
+		stream := mpegts.Stream{Layout: mpegts.NewLayout(0, true)}
+		for dts := int64(0); dts < 4*second; dts += second / 5 {
+			stream.Video = append(stream.Video, mpegtstest.NewVideoFrame(dts+second*8/10, dts, dts == 0, 10))
+		}
+		for pts := stream.Video[0].PTS + audioDelay; pts < 4*second+audioFrameTicks; pts += audioFrameTicks {
+			stream.Audio = append(stream.Audio, media.Sample{PTS: pts, DTS: pts, Data: audioFrame})
+		}
+		_, err := mpegts.InspectUpload(mpegts.Mux(nil, stream), 4*time.Second)
+		return err
+	}
+	require.NoError(t, inspect(audioFrameTicks-1))
+	require.ErrorIs(t, inspect(audioFrameTicks+aac.MaxAudioGap+1), mpegts.ErrIrregular)
+}
