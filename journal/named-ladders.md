@@ -22,7 +22,20 @@ Only the chosen options were built.
 ## Memory
 
 A 1440p source with the default ladder and 1080p60 in one pipeline needed 296 to 336 MiB, where a slot has 256; either part alone fits. Such a bundle now takes spare memory if there is
-some, and otherwise decodes twice. A streamed job cannot be divided so, and a 1440p rendition alone needs as much, so the manual asks for 512 MiB there.
+some, and otherwise decodes twice. A streamed job cannot be divided so, nor can one large rendition. Those at first exceeded their slot unnoticed.
+They now reserve 45 bytes for each output pixel beyond the default ladder's, like a 4K source for its decoder: they wait for spare memory, or go to a worker that has it.
+
+The FFmpeg program's peak RSS in MiB, with about 45 of shared libraries, for 36 frames of `testsrc2` with 3 references:
+
+| Source | Outputs | Whole, in one pipeline | Streamed | Reserved for the streamed job |
+| --- | --- | --- | --- | --- |
+| 1080p | Default ladder and 1080p | 353 | 249 | 0 |
+| 1440p | The same | 364 | 278 | 0 |
+| 1440p | The same and 1440p | 516 | 399 | 157 |
+| 4K | Default ladder | 262 | 249 | 5 |
+| 4K | The same and 1080p | 361 | 332 | 93 |
+| 4K | 1440p | 330 | 305 | 94 |
+| 4K | 2160p | 476 | 428 | 292 |
 
 ## Measurements
 

@@ -94,7 +94,7 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
-	releaseMemory, err := e.reserveMemory(ctx, source.stream.Video[0])
+	releaseMemory, err := e.reserveMemory(ctx, source.stream.Video[0], selectLargestGroup(request.Outputs))
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ const (
 	maxDecoderMemory = 1 << 40
 	// lookaheadFrameSize is the memory of one frame of lookahead in every output of a ladder up to ladderPixels.
 	lookaheadFrameSize, ladderPixels = 8_000_000, 1280 * 720
+	// With minLookahead, each pixel of a pipeline's outputs beyond the default ladder's takes outputPixelSize bytes.
+	ladderTotalPixels, outputPixelSize = 1_610_000, 45
 	// Runs of three B-frames take the memory of that many such frames.
 	longRunFrameCount = 5
 	// The decoder and the filters hold workingFrameCount frames besides the references, each with frameOverhead for motion vectors.
@@ -60,19 +62,27 @@ func selectLookahead(plan outputPlan) int {
 	return min(max(frameCount, minLookahead), maxLookahead)
 }
 
-// reserveMemory waits until Options.SpareMemory has what the source of firstFrame needs beyond a slot. If it never will, the
-// error is an input error: servers then try other workers, starting with the one that encoded the channel's latest segment.
-func (e *Encoder) reserveMemory(ctx context.Context, firstFrame media.Sample) (release func(), err error) {
-	excess := int64(estimateDecoderMemory(firstFrame) + minLookahead*lookaheadFrameSize - sharedMemory)
+// reserveMemory waits until Options.SpareMemory has what a pipeline from the source of firstFrame to outputs needs beyond a slot.
+// If it never will, the error is an input error: servers then try other workers, starting with the one that encoded the channel's latest segment.
+func (e *Encoder) reserveMemory(ctx context.Context, firstFrame media.Sample, outputs []media.Output) (release func(), err error) {
+	encoderMemory := minLookahead*lookaheadFrameSize + outputPixelSize*max(0, countFramePixels(outputs)-ladderTotalPixels)
+	excess := int64(estimateDecoderMemory(firstFrame) + encoderMemory - sharedMemory)
 	switch {
 	case excess <= 0 || e.options.SpareMemory == 0:
 		return func() {}, nil
 	case excess > e.options.SpareMemory:
-		return nil, fmt.Errorf("%w: its size and reference frames need %d MiB beyond a slot, and this worker has %d MiB; raise its memory limit or lower --slots",
+		return nil, fmt.Errorf("%w: its size, reference frames and renditions need %d MiB beyond a slot, and this worker has %d MiB; raise its memory limit or lower --slots",
 			encoder.ErrInput, excess>>20, e.options.SpareMemory>>20)
 	}
 	if err := e.spareMemory.Acquire(ctx, excess); err != nil {
 		return nil, fmt.Errorf("%w: wait for memory: %w", errInterrupted, err)
 	}
 	return func() { e.spareMemory.Release(excess) }, nil
+}
+
+func countFramePixels(outputs []media.Output) (count int) {
+	for _, output := range outputs {
+		count += output.Width * output.Height
+	}
+	return count
 }

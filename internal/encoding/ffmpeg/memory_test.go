@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // checkLimitedEncode compares the results with those without a limit, because FFmpeg skips a frame that it cannot allocate.
@@ -71,7 +72,7 @@ func TestLargeSourceRunsOnlyInSpareMemory(t *testing.T) {
 	// A second such job waits for the first.
 	source, err := openSource(request.Describe(0), nil, request.Source)
 	require.NoError(t, err)
-	release, err := large.reserveMemory(t.Context(), source.stream.Video[0])
+	release, err := large.reserveMemory(t.Context(), source.stream.Video[0], request.Outputs)
 	require.NoError(t, err)
 	defer release()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
@@ -89,4 +90,49 @@ func TestBundleWith1080pFitsASlotWithoutSpareMemory(t *testing.T) {
 	results, err := assembleEncoder(e.options, e.scaler).Encode(t.Context(), request) // It validates each result's size and frames.
 	require.NoError(t, err)
 	require.Len(t, results, 5)
+}
+
+func TestLargeRenditionsRunOnlyInTheMemoryThatTheyReserve(t *testing.T) {
+	t.Parallel()
+	fullHD, quadHD := media.Rendition{Width: 1920, Height: 1080, FrameRate: 60, Bitrate: 6_000_000}, media.Rendition{Width: 2560, Height: 1440, FrameRate: 60, Bitrate: 9_000_000}
+	for name, test := range map[string]struct {
+		sourceArguments string
+		ladder          media.Ladder
+		isStreamed      bool
+		spareMemory     int64
+	}{
+		"streamed 1080p":                    {"-refs 3", append(media.NewDefaultLadder(), fullHD), true, 1},
+		"streamed 1080p with 12 references": {"-refs 12", append(media.NewDefaultLadder(), fullHD), true, 80 << 20},
+		"1440p with 12 references":          {"-refs 12", media.Ladder{quadHD}, false, 80 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			segment := runFFmpeg(t, nil, "-f lavfi -i color=r=60:s=2560x1440 -bf 1 -frames:v 18 -c:v libx264 -preset ultrafast -pix_fmt yuv420p "+test.sourceArguments+" -f mpegts -")
+			request := buildRequest(t, [][]byte{segment}, 0)
+			request.Outputs = test.ladder.FitUpToSource(request.Info.Format)
+			encode := func(spareMemory int64) error {
+				options := Options{KeepsPriority: true, SpareMemory: spareMemory, Timeout: 5 * time.Minute}
+				e, _ := replaceProgram(t, options, fmt.Sprintf(`ulimit -d %d; exec ffmpeg "$@"`, 280<<10+spareMemory>>10))
+				if e = assembleEncoder(e.options, e.scaler); !test.isStreamed {
+					_, err := e.Encode(t.Context(), request)
+					return err
+				}
+				source, err := mpegts.Demux(segment)
+				require.NoError(t, err)
+				frames := make(chan media.Sample, len(source.Video))
+				for _, frame := range source.Video {
+					frames <- frame
+				}
+				close(frames)
+				return e.EncodeStream(t.Context(), encoder.StreamRequest{
+					Format: request.Info.Format, Outputs: request.Outputs, IsLowDelay: true, Frames: frames, WriteFrame: func(int, media.Sample) error { return nil },
+				})
+			}
+			require.NoError(t, encode(test.spareMemory))
+			if test.spareMemory > 1 {
+				err := encode(1)
+				require.ErrorIs(t, err, encoder.ErrInput)
+				require.ErrorContains(t, err, "MiB beyond a slot")
+			}
+		})
+	}
 }

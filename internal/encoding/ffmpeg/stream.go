@@ -47,7 +47,7 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 	if err := s.openSource(first); err != nil {
 		return fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
-	releaseMemory, err := e.reserveMemory(ctx, first)
+	releaseMemory, err := e.reserveMemory(ctx, first, request.Outputs)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	if len(sample.PartSizes) > 0 && slices.ContainsFunc(source.frames[:len(source.frames)-len(source.presented)], isAmongOwn) {
 		return errors.New("parts start inside a run of B-frames, so their first pictures are not the result's")
 	}
-	releaseMemory, err := e.reserveMemory(ctx, source.stream.Video[0])
+	releaseMemory, err := e.reserveMemory(ctx, source.stream.Video[0], []media.Output{output})
 	if err != nil {
 		return err
 	}
