@@ -22,7 +22,7 @@ Only the chosen options were built, so the others have no measurements.
 
 The content is not verified. A wrong picture lasts until the next segment's, and a quarantined worker is refused.
 A picture that gets no successor is copied again when a holder changes, so it survives a rolling restart. It is lost if both holders fail within about 5 s, until the next segment that is not shed.
-A source that needs no rendition has no decode, and so no thumbnail.
+A source no larger than the lowest rendition had no job, and so no thumbnail. It now gets that rendition at its own size, which needs no second kind of job.
 
 ## Measurements
 

@@ -130,9 +130,10 @@ func (o Output) GetFrameRate(sourceFrameRate float64) float64 {
 // before the first rendition whose pixel rate would not be below the source's, or that would
 // repeat the previous output. Nothing is upscaled, and the aspect ratio is kept unless a side would
 // fall below MinDimension. An interlaced source also gets an output of its own size, which is progressive.
+// The lowest rendition applies to every source, because its encode yields the thumbnail.
 func (l Ladder) Fit(source Format) []Output {
 	outputs, reachesSource := l.fit(source)
-	if reachesSource {
+	if reachesSource && len(outputs) > 1 {
 		return outputs[:len(outputs)-1]
 	}
 	return outputs

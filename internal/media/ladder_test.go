@@ -18,7 +18,7 @@ func TestFit(t *testing.T) {
 		{Width: 3440, Height: 1440, FrameRate: 120}:   "284x118/4 640x268/4 852x356/4 1280x536/2",
 		{Width: 480, Height: 270, FrameRate: 60}:      "284x160/2 480x270/2",
 		{Width: 854, Height: 480, FrameRate: 30}:      "284x160/1 640x360/1",
-		{Width: 160, Height: 90, FrameRate: 30}:       "",
+		{Width: 160, Height: 90, FrameRate: 30}:       "160x90/1",
 	} {
 		var sizes []string
 		for _, output := range NewDefaultLadder().Fit(source) {

@@ -127,3 +127,15 @@ func TestBanAndDeletionHideTheThumbnail(t *testing.T) {
 		requireStatus(channels[0].Name, http.StatusNotFound)
 	})
 }
+
+func TestSourceBelowTheWholeLadderHasAThumbnail(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.StartLoad(Load{Duration: time.Minute, ChannelCount: 2})
+		require.Equal(t, http.StatusCreated, sendIngestRequest(c, http.MethodPut, "news/b/0?duration=4&source=144p30", createChannel(c, "news")))
+		c.WaitUntil("the channel has a thumbnail", func() bool {
+			status, _ := c.FetchURL(c.Servers[0].URL+"/hls/news/thumbnail.jpg", time.Second)
+			return status == http.StatusOK
+		})
+	})
+}

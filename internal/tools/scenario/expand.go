@@ -47,7 +47,7 @@ func Expand(s *Scenario, options Options) (*Plan, error) {
 		return nil, err
 	}
 	if initialDemand == 0 {
-		return nil, errors.New("no rendition of the ladder is below a source, so load defines no encode time")
+		return nil, errors.New("no channel is live at the start, so load defines no encode time")
 	}
 	initialSpeed, err := p.expandWorkers(s)
 	if err != nil {
