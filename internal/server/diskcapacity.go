@@ -59,6 +59,7 @@ func (s *server) updateAdmissionDisk(writeRate float64) diskLoad {
 		disks = append(disks, neighbor.Disk)
 	}
 	minAvailableBytes := findMedianDisk(disks).CapacityBytes / fullDiskDivisor
+	s.isDiskTooSmall.Store(err == nil && own.CapacityBytes < minAvailableBytes)
 	if status := s.replica.GetStatus(); status.Full || err == nil && own.CapacityBytes-status.DiskBytes < minAvailableBytes {
 		s.diskFullAt.Store(new(time.Now()))
 	}

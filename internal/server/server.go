@@ -94,6 +94,8 @@ type server struct {
 	conflicts     conflictingKeys
 	diskWriteRate rateWindow
 	diskFullAt    atomic.Pointer[time.Time] // When measureLoad last found the disk full.
+	// isDiskTooSmall is set while even the empty store would count as full. Admission then relies on the other disks.
+	isDiskTooSmall atomic.Bool
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context

@@ -13,5 +13,6 @@
 - **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`. Copies are now [weighted by free space](../copy-weights.md), so a smaller disk no longer fills in plain use (`TestSourcesAreTimelyAfterACrashBesideASmallDisk`, six servers).
   After a crash among three servers, each survivor must take every object, so all three admit by a small disk that was never full. With more servers, its own admits by the median.
   Open: a disk with under 1% of the median space counts as full from the start. In the expected failure `TestThreeServersAdmitOnlyWhatTheirSmallestDiskHolds`, the sources alone then need 8.1 MiB of an 8 MiB disk. No placement helps; admission would have to refuse the channels.
+  Then one nearly full disk would stop all new broadcasts, which was this bug. So the disk is the one failure, and the status now says "Disk full" for it; before, it named no problem until the crash.
 - **Tests.** `TestDiskThatIsFullAtTheStartLimitsNoAdmission`, `TestFloodBesideAFullDiskIsLimitedByTheOtherDisks`, `TestSmallDiskThatWasNeverFullLimitsTheAdmissionOfThreeServers`, `TestSmallDiskAmongSixLimitsNoAdmission`, `TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks` and `TestDisksThatAreAllSmallRefuseBroadcasts` run whole clusters, and replace the unit tests of the former guess.
   On real processes, 30 of 30 channels started after the full server's restart, against 20 before. Of 150 that started right after space was freed, wholly or partly, 34 and 36 were admitted, and no upload was late.

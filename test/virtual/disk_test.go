@@ -117,7 +117,7 @@ func TestDiskThatIsFullAtTheStartLimitsNoAdmission(t *testing.T) {
 			Test(t, Options{}, func(t *testing.T, c *Cluster) {
 				restartWithCapacities(c, 1<<30, 1<<30, capacityBytes)
 				require.Equal(t, 30, startPublishers(c, 30, time.Second))
-				require.Equal(t, capacityBytes == 0, c.GetStatus().Servers[2].DiskFull)
+				require.True(t, c.GetStatus().Servers[2].DiskFull, "the status names the disk on which admission does not rely")
 			})
 		})
 	}
