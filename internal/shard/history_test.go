@@ -28,13 +28,21 @@ func TestExpiryContinuesAfterARestartOfAllServers(t *testing.T) {
 					for index, server := range c.servers {
 						go server.PublishFloors(ctx, func() time.Duration { return retention }, func(published []int64) { floors[index].Store(published[1]) })
 					}
+					var firstOwner *testServer
+					maxCount := keptCounts.max
 					for range 35 {
 						source := c.newSource(1, int64(len(revisions)))
 						c.save(source)
+						// Balancing may move the shard rebalanceDelay after the start. That takeover defers the window's trim again.
+						if firstOwner == nil {
+							firstOwner = c.getServer(c.findOwner())
+						} else if firstOwner.shards[1].Load() == nil {
+							maxCount = keptCounts.max + int(rebalanceDelay/media.TargetDuration)
+						}
 						revisions = append(revisions, source.Object.Revision)
 						time.Sleep(media.TargetDuration)
-						for index := 0; index < len(floors) && len(revisions) > keptCounts.max; index++ {
-							require.Greater(t, floors[index].Load(), revisions[len(revisions)-1-keptCounts.max])
+						for index := 0; index < len(floors) && len(revisions) > maxCount; index++ {
+							require.Greater(t, floors[index].Load(), revisions[len(revisions)-1-maxCount])
 							require.LessOrEqual(t, floors[index].Load(), revisions[len(revisions)-keptCounts.min+1])
 						}
 					}
