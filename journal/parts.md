@@ -47,13 +47,7 @@ The rest of this section and the next were measured with parts in the source onl
 | The 10% most watched | 9.0 ms | 1,724 | 1.000 | 4,718 |
 | All | 18.5 ms | 3,609 | 1.000 | 4,694 |
 
-**Server faults on real processes are unproven.** `scenarios/low-latency.yaml` failed at `--scale 0.3` and 0.05, with 6,615 and 1,855 late listings and with stalls. No answer was wrong or lost, and the load tool's own timers were 4.0 and 5.6 s late, on a machine with a load average of 70.
-A repeat at scale 0.3 for 160 s had 386 and stalls, the first before any fault, with timers 1124 ms late.
-A shorter run beside a cluster without parts, on the same cores, had 390 and 483 late listings, and the same `source_publish_ms_p99` of 7.35 s. That points at the machine, but is no trace.
-In virtual time, 40 channels with 8 in low latency had no violation and no stall through a crash, a pause, a partition and a restart, in two runs.
-
-**Standard channels.** Alternating runs of the commit that added parts and its parent were unusable: 13.0 against 11.4 ms, and at half the size 21.8, 25.6 and 14.6 against 13.5, 12.0 and 10.5 ms, with violations in the first two. In the one that I examined, other jobs delayed the load tool's timers by 1.5 s.
-Run at the same time on the same cores, they took 16.1, 29.4 and 18.3 against 16.8, 28.9 and 19.2 ms. In virtual time, also side by side, the new commit took 1% more CPU time. An idle machine should confirm that.
+Runs with server faults on that machine failed, with and without parts, while the load tool's timers were 1 to 5.6 s late. [Later runs](low-latency-runs.md) replace them.
 
 ## Delay
 

@@ -349,6 +349,7 @@ A second reader, a model that wrote none of the changes, went through every chan
 | `test/players/watch.test.js` | The page has a timeline, and a change of quality keeps the position. The limits are the same. |
 | Checker: `window_short` | Not after an outdated segment, as the architecture states. The checker does not know `reconnect_window` and assumes 12 s, so with the default it excuses a short window 18 s early. |
 | Checker: segments with parts in every variant | The rules for fallbacks and content apply to each part, and a segment must equal its parts. |
+| `TestPartsKeepThePromisesWhenPublishersExit` | Its pool was too slow for streams, and passed because viewers fell back to the source's own playlist. They now stay on the variants, and the pool has 12 workers with four slots. The limits are the same. |
 
 ### As strict
 
