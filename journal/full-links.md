@@ -31,9 +31,9 @@ All rows include an attempt that was then dropped, the first of the next table.
 
 | Option | Result |
 | --- | --- |
-| An overloaded server with more than an equal share lowers its weight only to the mean | No gain: 0.03 became 0.14 on 30 servers, and neither recovered. Beside the chosen rule it tripled the misses. Dropped. |
+| An overloaded server with more than an equal share lowers its weight only to the mean | No gain: 0.03 became 0.14 on 30 servers, and neither recovered. Beside the chosen rule it shed less (0.94 against 0.91), but `missed_share` rose from 0.002 to 0.039. Dropped. |
 | Copies follow the effective weights, as shards do | Kept. The raw weights had let a server get 20 times another's copies. Not measured by itself. |
-| **A server that sends at least 75% of its neighbors' mean, while most of those see queues, is busy: it is not accused unless it is silent, and keeps its weight** | Chosen: 9 violations and 0.91. With links 7% too small it sheds and recovers. A server with half of the others' link still gives up its work. |
+| **A server that sends at least 75% of its neighbors' mean, while most of those see queues, is busy: it is not accused unless it is silent, and keeps its weight** | Chosen: 9 violations and 0.91. With links slightly too small it sheds and recovers. A server with half of the others' link still gives up its work. |
 | Pace all large transfers below the link's rate, so that probes and playlists pass them | Not built. It needs the rate. A wrong estimate during a lack of CPU time would halve a survivor's throughput, and a setting is no safe default. It is the next thing to try. |
 
 A queue counts only on probes that are in time, because a fault explains late ones too. So a distant or lossy server in an idle cluster is judged as before.

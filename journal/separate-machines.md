@@ -15,7 +15,7 @@ All ran once, with TLS and timer workers, on AMD EPYC VMs of families 25 and 26 
 | Run | Commit | Load | Servers × vCPUs | Verdict | Violations | `capacity_share` | `missed_share` | Slowest source, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | a43173c7 | The peak's counts; a wipe and a pause | 3 × 8 | Stalls; invalid | 0 | 0.945 | 0.034 | 4.0 |
-| 2 | 5d09251 | The same, on the same machines | 3 × 8 | Stalls | 65 | Under 0.8 | 0.095 | 5.1 |
+| 2 | 5d09251 | The same, on the same machines | 3 × 8 | Stalls | 65 | 0.607 | 0.127 | 5.1 |
 | 3 | a43173c7 | 1,000 channels, all bytes, links 80% full | 48 × 3 | [Collapse](full-links.md); stopped at 72 s | 686 | 0.018 | 0.005 | 10.7 |
 | 4 | a43173c7 | The same without a limit on the links | 48 × 3 | **Passed** | 0 | 0.969 | 0.0005 | 4.7 |
 | 5 | Before eea852e1 | Links 70% full | 48 × 3 | Stalls | 120 | 0.620 | 0.059 | 4.5 |

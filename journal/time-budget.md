@@ -45,13 +45,13 @@ The last servers were slower machines, and had already given work away. Workers 
 
 | Resource, per segment | Limit | Measured | Where the rest goes |
 | --- | --- | --- | --- |
-| Bytes sent | 14.6 MB | 18.6 MB | Picture checks about 1.1, overlapping slices 0.7, the sampled viewers and repeated fetches 0.6, hedged and repaired copies 0.4, reads from peers and calls the rest |
+| Bytes sent | 14.6 MB | 18.6 MB | Estimated from the counters: picture checks 1.1, overlapping slices 0.7, the sampled viewers and repeated fetches 0.6, hedged and repaired copies 0.4, reads from peers and calls the rest |
 | Server CPU | [19 ms](../docs/performance.md#bytes-and-memory) | 86 ms | The cipher 20%, system calls 23%, copies and checksums 7%, handshakes 6%, allocation and scheduling 11%. A server with 21 channels is mostly fixed cost: three servers need 34 ms. |
 
 ## What follows
 
 - **The servers mostly waited, and their links were the limit.** So the work went into [how they react to full links](full-links.md), and not into CPU time.
 - **The tail is the load machines'.** 116 of the 120 violations that the report lists belong to five of the 78 load processes. The hypervisor withheld up to 38% of such a machine's time, and two had late timers. In the steady state the servers missed 0.1% of the entries.
-- With 0.1% of the bytes, [at ten times the counts](separate-machines.md), CPU time is flat: no function of ours has over 7%. Only TLS handshakes stand out, with 24% in the 5 s after a server's failure.
+- With 0.1% of the bytes, [at ten times the counts](separate-machines.md), CPU time is flat: no request path has over 8%. Only TLS handshakes stand out, with 24% in the 5 s after a server's failure.
 
 What stands in the way of a lower delay in standard mode is the fixed offset, not the hardware.
