@@ -37,6 +37,8 @@ Three servers on 15 cores of an idle 32-core AMD EPYC VM, and the tool on the ot
 - The 11 violations followed the graceful restart, and are [fixed](bugs/handover-restarts-part-deadlines.md). The two stalls came 4 s after the wipe.
 - Standard channels cost 3% more than at 7bf5519, in one pair. Their workers now also send thumbnails.
 
+After that fix, full counts were not run again. On four cores, 150 channels with 30 in low latency passed a kill, a pause, a wipe and a restart, in one run.
+
 A profile of 100 low-latency channels is flat. The observer's 80 requests per segment and their calls to the owner take about 60%, etcd 13%, the streams 7%, rendering 2.5% and the scheduler 1%.
 So the estimate for admission is 20 ms per segment, on the low side like the others, and a shard counts such a channel five times. Shedding learns the streams' cost from the slots that they use or strand.
 
