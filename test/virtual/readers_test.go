@@ -115,13 +115,16 @@ func TestWorkersAreListedAndTheirUsageSurvivesACrash(t *testing.T) {
 		require.Empty(t, query.After)
 
 		from := time.Now().Truncate(5 * time.Second)
-		r.RunFault(PowerLoss, c.FindBusiest(), 10*time.Second)
+		busiest := c.FindBusiest()
+		const failoverSeconds = 2.5
+		lostSeconds := time.Since(from).Seconds() + failoverSeconds
+		r.RunFault(PowerLoss, busiest, 10*time.Second)
 		time.Sleep(time.Until(from.Add(46 * time.Second)))
 		usage, err := c.Admin.GetPoolUsage(t.Context(), pool, url.Values{"from": {from.Format(time.RFC3339)}, "to": {from.Add(40 * time.Second).Format(time.RFC3339)}})
 		require.NoError(t, err)
 		seconds := usage.CoreSeconds
 		require.LessOrEqual(t, seconds.Lent, 40.5*workerCount*slotCount)
-		require.Greater(t, seconds.Lent, 34.0*workerCount*slotCount, "the crash loses at most one interval and the failover")
+		require.Greater(t, seconds.Lent, (40-lostSeconds)*workerCount*slotCount, "the crash loses only the open interval and the failover")
 		require.Less(t, seconds.Used+seconds.Discarded, seconds.Lent)
 		require.Greater(t, seconds.Used, 4*seconds.Discarded)
 		require.Equal(t, http.StatusBadRequest, getStatusOf(c.Admin.GetPoolUsage(t.Context(), pool, url.Values{"from": {"yesterday"}})))
