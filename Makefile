@@ -112,7 +112,7 @@ test-overload:
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --route-by-holder=false --report bin/smoke.json
 
-# Needs SeaweedFS, 8 idle cores and 50 GB free on ext4; see docs/performance.md.
+# Needs SeaweedFS, 8 idle cores and space on ext4; see docs/performance.md.
 LOAD_CPUS ?= 4-7
 bench-peers: build
 	go build -o bin/peers ./benchmarks/peers

@@ -6,7 +6,8 @@ info:
   description: |
     Any server accepts any request. An error is JSON with an `error` field. Status 503 means that the
     request may be retried, on any server. A request body with an unknown field is refused.
-    Channels, pools and drains have a version, served as `ETag`, which every accepted write raises, except one of only viewer counts.
+    For channels, viewers, pools, tokens and backups, a malformed query gets 400. So does an unknown parameter of a write or of the channel list.
+    Channels, ladders, pools, settings and drains have a version, served as `ETag`, which every accepted write raises, even one that changes nothing, except an unconditional one of only viewer counts.
   license: {name: MIT, identifier: MIT}
 servers:
   - url: http://127.0.0.1:8100
@@ -382,14 +383,23 @@ paths:
       operationId: putSegment
       tags: [ingest]
       summary: Save one source segment
-      description: A new broadcast follows the channel's previous one after a discontinuity. Its index 0 gets 503 until that one has ended or missed a segment.
+      description: |
+        A new broadcast follows the channel's previous one after a discontinuity. Its index 0 gets 503 until that one has ended or missed a segment.
+
+        A segment is stored unchanged unless it needs repair. A timestamp jump inside it, or audio over 2 s from its video, is refused.
+        A forward jump of up to 1 s is followed, with a warning.
+
+        Without `exact_duration`, it lasts as long as its video, or as its audio if that is over 1 s longer (2 s with B-frames).
+        A shorter gap before the next segment is a discontinuity from 0.5 s on, with a warning.
+
+        After 408, 429 or 503, retry on any server. After `no capacity for a new broadcast`, wait a few seconds.
       security: [{streamKey: []}]
       parameters:
         - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body, unless that attempt is on a failed or slow server.", schema: {type: boolean}}
         - {name: Sparecast-Start-Revision, in: header, description: "For index 0: the header of `getTimeline`. The segment replaces no broadcast that started after that answer.", schema: {type: integer}}
         - {name: takeover, in: query, description: "For index 0: replace a live broadcast. Without `Sparecast-Start-Revision`, it lapses 2 s after its client has left.", schema: {type: boolean}}
         - {name: needs_preroll, in: query, description: "The segment cannot be decoded without the previous one, so it must not start new playlists.", schema: {type: boolean}}
-        - {name: must_continue, in: query, description: "The segment must start within 0.5 s of the channel's `end_ticks`, if it has any.", schema: {type: boolean}}
+        - {name: must_continue, in: query, description: "The segment must start within 0.5 s of the channel's `end_ticks`, if it has any. A takeover first disconnects the live publisher, whose last frames change that value, so retry after 412.", schema: {type: boolean}}
         - {name: preroll_duration, in: query, description: "For MPEG-TS: seconds of earlier segments that decoding needs. Without it, an intra refresh that spans segments does not count as a keyframe.", schema: {type: number}}
         - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
         - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
@@ -417,6 +427,9 @@ paths:
           headers:
             Sparecast-Server-Weight: {description: "Sent by a server with less capacity than the others: the share of its publishers that should stay.", schema: {type: number}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "400": {$ref: "#/components/responses/Error", description: The segment is malformed.}
+        "401": {$ref: "#/components/responses/Error", description: The stream key is wrong.}
+        "404": {$ref: "#/components/responses/Error", description: The channel does not exist.}
         "409":
           description: The index has other bytes, or an index was skipped.
           content:
@@ -427,8 +440,8 @@ paths:
                 properties:
                   error: {type: string}
                   expected_index: {type: integer}
-        "410": {$ref: "#/components/responses/Error", description: "The broadcast was replaced, the index has expired, or the channel is disabled or deleted."}
-        "412": {$ref: "#/components/responses/Error", description: "The segment starts inside a GOP, and the playlists have ended. Send one that starts with a keyframe, under this index or the next. With `must_continue`: shift the segment to the new `end_ticks`."}
+        "410": {$ref: "#/components/responses/Error", description: "The broadcast was replaced or has ended, the index has expired, or the channel is disabled or was deleted within a day."}
+        "412": {$ref: "#/components/responses/Error", description: "The segment starts inside a GOP, and the playlists have ended. Send one that starts with a keyframe, under this index or the next; `sparecast push` repeats the GOP. With `must_continue`: shift the segment to the new `end_ticks`."}
         "413": {$ref: "#/components/responses/Error", description: The segment is too large.}
         "415": {$ref: "#/components/responses/Error", description: The content type or a codec is not supported.}
         "429": {$ref: "#/components/responses/Error", description: Segments arrive too fast; retry after `Retry-After`.}
@@ -535,10 +548,10 @@ paths:
         in: path
         required: true
         description: >-
-          All list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`. The last two are for Chromium's
+          All list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`; the reason is in `#EXT-X-SPARECAST-GAP:REASON=...`. The last two are for Chromium's
           native player: `aligned.m3u8` ends at the same entry in every rendition, and `start.m3u8` one entry earlier. They ignore `_HLS_msn`.
-          With the prefix `bN-`, as in `master.m3u8`, the playlist is that of one broadcast. Without it, it follows the newest,
-          and the source's `index.m3u8` and `filled.m3u8` have parts in low latency mode. `bN-SEQUENCE.PART.ts` is such a part. A request for the hinted one waits for it.
+          With the prefix `bN-`, as in `master.m3u8`, the playlist is that of one broadcast. Without it, it follows the newest.
+          In low latency mode, `index.m3u8` and `filled.m3u8` of every variant have parts. `bN-SEQUENCE.PART.ts` is such a part. A request for the hinted one waits for it.
         schema: {type: string, pattern: '^((b[1-9][0-9]*-)?(index|filled|aligned|start)\.m3u8|b[1-9][0-9]*-[0-9]+\.[0-9]+\.ts)$'}
     get:
       operationId: getMediaPlaylist

@@ -51,7 +51,7 @@ Runs with server faults on that machine failed, with and without parts, while th
 
 ## Delay
 
-The meter of issue 35, on loopback: 720p30 by RTMP, three runs with keyframes every 1, 2 and 4 s and 0, 1 and 3 B-frames. No viewer stalled.
+Measured in browsers, on loopback: 720p30 by RTMP, three runs with keyframes every 1, 2 and 4 s and 0, 1 and 3 B-frames. No viewer stalled.
 
 | Player, on `source/filled.m3u8` | Direct | nginx | HAProxy | First picture after the start; after a join |
 | --- | --- | --- | --- | --- |

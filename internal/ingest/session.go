@@ -31,6 +31,9 @@ const (
 	// checkInterval is the period of a session's authentication and idle checks.
 	checkInterval = timing.Failure / 2
 	// isolationTimeout is how long an isolated server keeps its publishers. A shorter partition loses nothing.
+	// With the time for the detection, they are disconnected after 5 s if the server hears no other server, and after
+	// 7 s if it hears them but cannot connect to any. It takes 8 s if the server has no quorum, and reaches only a
+	// minority of the healthy servers, or all of them but not etcd.
 	isolationTimeout = timing.Session / 2
 	// queueLength segments, of maxQueuedBytes in all, may wait for a failover or for the owner's pacing
 	// before the socket is no longer read.

@@ -5,6 +5,12 @@
 // answers a read only after the store has confirmed its epoch. Failure detection therefore affects
 // only availability: a deposed owner can neither commit nor serve an older playlist.
 //
+// The transaction is safe to repeat. A confirmation serves all reads that arrived before it began. A
+// result is committed at once and listed by a later record, so it survives its owner, and a successor
+// lists it neither early nor twice. At least every 400 commits, a shard writes a snapshot to its log
+// and deletes the earlier records. A split ends the epoch and creates the new shard from a snapshot,
+// in one transaction.
+//
 // Lock order: shard.mutex, then the dispatcher's and the registry's.
 package shard
 

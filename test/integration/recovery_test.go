@@ -12,7 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
-// The steps are those of "Permanent loss of the quorum" in docs/integration.md.
+// The steps are those of "When something fails" in docs/operations.md.
 func TestRecoveryFromPermanentQuorumLoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{})

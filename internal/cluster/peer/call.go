@@ -1,4 +1,5 @@
-// Package peer is the authenticated HTTP transport between servers.
+// Package peer is the authenticated HTTP transport between servers. With TLS, a stream starts with a
+// mutual TLS 1.3 handshake, and then carries AES-128-GCM records with keys exported from it.
 package peer
 
 import (

@@ -1,5 +1,7 @@
 // Package synthetic is an encoder that stands in for codec hardware. It spends a fixed computation
-// per output pixel and emits deterministic, checksummed bytes that are not playable.
+// per output pixel and emits deterministic, checksummed bytes that are not playable. It runs
+// rounds_per_pixel dependent multiply-and-shift rounds per output pixel, and decode_cost times as many
+// per source pixel.
 package synthetic
 
 import (

@@ -1,5 +1,27 @@
 // Package workerproto defines the protocol between workers and servers: one WebSocket control
 // stream per worker, and HTTP/1.1 requests for segment bytes.
+//
+// A heartbeat every 250 ms describes all jobs of a worker, so a new session needs no other synchronization.
+// An assignment is a capability: a bundle of jobs, its time slice, its inputs and the worker's identity,
+// signed with the cluster secret. Any server honours it while a job is open and the pool is enabled. A
+// repeated upload of the worker's own committed result is confirmed.
+//
+// # Load balancers
+//
+// If the worker's address for the cluster is not the answering server's public URL, the worker treats it as
+// a load balancer, and names the server that it needs in the header Sparecast-Server. Results that reach
+// another server are forwarded. A worker that twice fails to move to a server names it in the header
+// Sparecast-Unreachable, and is not sent there for 10 s.
+//
+// # Limits
+//
+// A session may send 200 heartbeats a second, of 48 KiB each. A transfer may take 8 s, and a capability
+// allows four at a time per server. A result has at most 32 MiB, and about twice its bitrate for a segment
+// or four times for a short slice. Frames at quantizer 46 or above, as noise needs, may add up to twice the
+// source's size.
+//
+// Incomplete uploads reserve at most an eighth of storage.memory_limit. Further ones hold only the bytes
+// that have arrived, and if those fill their share of the heap, uploads older than 1 s get 503.
 package workerproto
 
 import (

@@ -1,5 +1,27 @@
 // Package replica keeps every object on two hosts. It confirms a write only when two disks have
 // it, reads from whichever copy answers, and restores lost copies.
+//
+// # Writes
+//
+// The receiving server validates the whole body first, so a bad body stores nothing. Among servers that
+// are far enough apart, it prefers responsive ones, itself, the shard's owner, and five fixed peers by
+// weight and free space. A holder is late after four times the mean latency, at least 100 ms, plus the
+// transfer time. While only one host is writable, a write leaves no copy on it.
+//
+// Each disk and each peer has one queue with strict priority, and the lowest rendition has its own
+// connection to each peer. A copy that has waited for 4 s is refused. Hedges, retries, and repair during
+// congestion are each limited to a tenth of the successful operations, or to half for sources and the
+// lowest rendition. Neither a hung disk nor a slow peer can take all buffer memory.
+//
+// # Reads and repair
+//
+// A read tries memory, the local disk, the holders, and then the servers that repair would choose.
+// Workers' inputs have their own connection to each peer, so they never wait behind viewers' reads. A read
+// from peers fails after 3 s without progress, and a connection after 5 s. A server that is slow or has no
+// quorum times out after 3 s in total, so that its client tries another.
+//
+// Repair copies to one server at a time, and leaves the last tenth of a disk to new segments. Repair and
+// scrubbing start with the newest object.
 package replica
 
 import (

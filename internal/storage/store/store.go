@@ -1,4 +1,12 @@
 // Package store keeps write-once objects on one server's disk, in log files that are recycled whole.
+//
+// A file has 64 MiB, or less on a disk below 4 GiB, and is written with O_DIRECT where possible. An object has
+// at most 32 MiB. The writes of 20 ms share one sync; on a slow disk, batches shrink so that etcd's syncs
+// complete. Repaired copies have files of their own, which expire with the originals.
+//
+// etcd holds the ages of recent revisions and floors, so expiry continues right after a restart, also of the
+// whole cluster. At its start, a server discards the objects whose revision the cluster has not reached, such
+// as those of an earlier cluster on the same disk.
 package store
 
 import (
