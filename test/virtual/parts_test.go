@@ -211,13 +211,16 @@ func TestHintedPartIsServedOnceItIsCommittedAndHiddenByABan(t *testing.T) {
 		for path, expected := range map[string]int{
 			sourceDirectory + strings.Replace(hint[1], "-"+hint[2], fmt.Sprint("-", sequence+5), 1): http.StatusNotFound,
 			sourceDirectory + strings.Replace(hint[1], "-", "-0", 1):                                http.StatusNotFound,
-			"/hls/news/160p30/" + hint[1]:                                                           http.StatusOK,
 			sourceDirectory + fmt.Sprintf("index.m3u8?_HLS_msn=%d&_HLS_part=0", sequence+5):         http.StatusBadRequest,
 			sourceDirectory + "index.m3u8?_HLS_msn=0&_HLS_part=-1":                                  http.StatusBadRequest,
 		} {
 			status, _ := fetchFromAny(c, path)
 			require.Equal(t, expected, status, path)
 		}
+		c.WaitUntil("a rendition without workers serves the part", func() bool {
+			status, _ := fetchFromAny(c, "/hls/news/160p30/"+hint[1])
+			return status == http.StatusOK
+		})
 		_, master := fetchFromAny(c, "/hls/news/master.m3u8")
 		_, variant := fetchFromAny(c, "/hls/news/"+regexp.MustCompile(`source/.*`).FindString(master))
 		require.Contains(t, variant, "#EXTINF")
