@@ -14,18 +14,18 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-// startEvidence saves the last minutes of a banned window, unless that is done or in savers. The ID derives from the
+// startEvidence saves the last minutes of a banned window, unless that is done or in runningEvidenceIDs. The ID derives from the
 // window, so the successor of a failed owner completes the same item.
-func (s *Service) startEvidence(ctx context.Context, group *sync.WaitGroup, savers *sync.Map, work shard.ArchiveWork) {
+func (s *Service) startEvidence(ctx context.Context, group *sync.WaitGroup, runningEvidenceIDs *sync.Map, work shard.ArchiveWork) {
 	id := recording.ID(max(1, object.ComputeChecksum(fmt.Appendf(nil, "evidence %s %d", work.Channel, work.BannedWindow))))
 	if item := s.catalog.FindItem(id); item != nil && item.State != catalog.StateWriting {
 		return
 	}
-	if _, isRunning := savers.LoadOrStore(id, nil); isRunning {
+	if _, isRunning := runningEvidenceIDs.LoadOrStore(id, nil); isRunning {
 		return
 	}
 	group.Go(func() {
-		defer savers.Delete(id)
+		defer runningEvidenceIDs.Delete(id)
 		if err := s.saveEvidence(ctx, id, work); err != nil && ctx.Err() == nil {
 			s.options.Logger.Warn("saving the evidence of a ban failed; retrying", "channel", work.ChannelName, "error", err)
 			monotonic.Sleep(ctx, fullSpoolDelay)
@@ -45,7 +45,7 @@ func (s *Service) saveEvidence(ctx context.Context, id recording.ID, work shard.
 			banned = append(banned, item.ID)
 		}
 	}
-	withdrawErr := s.catalog.EditItems(ctx, catalog.Modify(func(item *catalog.Item) (isChanged bool) {
+	withdrawErr := s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) (isChanged bool) {
 		isChanged, item.IsWithdrawn = !item.IsWithdrawn, true
 		return isChanged
 	}), banned...)
@@ -53,7 +53,7 @@ func (s *Service) saveEvidence(ctx context.Context, id recording.ID, work shard.
 	if err = errors.Join(withdrawErr, err); err != nil {
 		return err
 	}
-	selected := s.selectRecents(work.Channel, reply, func(segment *recording.Segment) bool { return segment.Window <= work.BannedWindow })
+	selected := s.selectRecentSegments(work.Channel, reply, func(segment *recording.Segment) bool { return segment.Window <= work.BannedWindow })
 	if len(selected.Entries) == 0 {
 		return errors.New("its segments have expired")
 	}

@@ -32,7 +32,7 @@ func formatPageKey(item *catalog.Item, checksum uint64) string {
 func (s *Service) putPage(ctx context.Context, item *catalog.Item, page *recording.Page) (recording.PageRef, error) {
 	data := wire.Append(nil, recording.MinVersion, page)
 	checksum := object.ComputeChecksum(data)
-	return page.Summarize(checksum), s.storage.putFile(ctx, formatPageKey(item, checksum), data, putIndex)
+	return page.BuildRef(checksum), s.storage.putFile(ctx, formatPageKey(item, checksum), data, putIndex)
 }
 
 func (s *Service) readPage(ctx context.Context, item *catalog.Item, ref recording.PageRef) (*recording.Page, error) {

@@ -57,7 +57,7 @@ func (s *Service) readClock(ctx context.Context) clockReading {
 
 func (s *Service) markDeleted(ctx context.Context, ids ...recording.ID) error {
 	now := s.readClock(ctx).latest
-	return s.catalog.EditItems(ctx, catalog.Modify(func(item *catalog.Item) bool {
+	return s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
 		isChanged := item.DeletedAt == 0
 		item.DeletedAt = now
 		return isChanged
@@ -95,7 +95,7 @@ func (s *Service) purgeItems(ctx context.Context, now clockReading) error {
 	if len(orphans)+len(due) == 0 {
 		return nil
 	}
-	err := errors.Join(s.markDeleted(ctx, orphans...), s.catalog.EditItems(ctx, catalog.Modify(func(item *catalog.Item) bool {
+	err := errors.Join(s.markDeleted(ctx, orphans...), s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
 		isChanged := item.State != catalog.StatePurging && s.isDue(item, now.earliest)
 		item.State = catalog.StatePurging
 		return isChanged

@@ -2,20 +2,15 @@ package archive
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/shard"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
@@ -24,11 +19,7 @@ const (
 	// find the uploads that no page has, or repeat them, so it is well below the 69 s for which any segment is stored.
 	checkpointInterval = 3 * timing.Session
 	retryDelay         = timing.Failure
-	// maxYield is how long an upload leaves a saturated server to the live channels. After that, they shed renditions for it.
-	maxYield = 3 * timing.Session / 2
 )
-
-var errStorageFull = errors.New("the archive fails, and the spool is full")
 
 // recorderKey names a recording during one epoch of its shard.
 type recorderKey struct {
@@ -40,12 +31,12 @@ type recorderKey struct {
 func (s *Service) followShards(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	recorders, savers := map[recorderKey]*recorder{}, new(sync.Map)
+	recorders, runningEvidenceIDs := map[recorderKey]*recorder{}, new(sync.Map)
 	monotonic.Repeat(ctx, pollInterval, func() {
 		current := make(map[recorderKey]*recorder, len(recorders))
 		for _, work := range s.options.Shards.ListArchiveWork(s.options.IsExpired) {
 			if work.IsBanned {
-				s.startEvidence(ctx, &group, savers, work)
+				s.startEvidence(ctx, &group, runningEvidenceIDs, work)
 			}
 			for _, state := range work.Recordings {
 				key := recorderKey{state.ID, work.Epoch}
@@ -54,7 +45,7 @@ func (s *Service) followShards(ctx context.Context) {
 					r = newRecorder(ctx, s, &group, work, state)
 				}
 				current[key] = r
-				r.advance(state, work.IsBanned && work.BannedWindow == state.Window)
+				r.startDueSteps(state, work.IsBanned && work.BannedWindow == state.Window)
 			}
 		}
 		for key, r := range recorders {
@@ -67,7 +58,7 @@ func (s *Service) followShards(ctx context.Context) {
 	})
 }
 
-// recorder uploads one recording. Only followShards calls advance, which never waits.
+// recorder uploads one recording. Only followShards calls startDueSteps, which never waits.
 type recorder struct {
 	*Service
 	ctx    context.Context
@@ -78,7 +69,7 @@ type recorder struct {
 	// inheritedSequence follows the segments that an earlier owner may have uploaded.
 	inheritedSequence int64
 	uploads           map[int64]*upload // By sequence number.
-	mayUpload         bool              // Set once advance has seen isCreated.
+	mayUpload         bool              // Set once startDueSteps has seen isCreated.
 
 	// isBusy is set while a step runs, which then owns the fields below.
 	isBusy    atomic.Bool
@@ -86,13 +77,6 @@ type recorder struct {
 	isReady   bool
 	// page is the newest one that this recorder has seen committed, and submitted the one that may follow it.
 	page, submitted ownPage
-}
-
-// upload is the storing of one segment's files.
-type upload struct {
-	isDone atomic.Bool // The other fields are valid once it is set.
-	entry  recording.Entry
-	doneAt time.Duration
 }
 
 type ownPage struct {
@@ -116,7 +100,7 @@ func newRecorder(ctx context.Context, s *Service, group *sync.WaitGroup, work sh
 	return r
 }
 
-// startStep runs the one step that may be in progress. After an error, advance chooses it again.
+// startStep runs the one step that may be in progress. After an error, startDueSteps chooses it again.
 func (r *recorder) startStep(step func() error) {
 	r.isBusy.Store(true)
 	r.group.Go(func() {
@@ -128,8 +112,8 @@ func (r *recorder) startStep(step func() error) {
 	})
 }
 
-// advance starts what the committed state calls for.
-func (r *recorder) advance(state recording.Recording, isBanned bool) {
+// startDueSteps starts what the committed state calls for.
+func (r *recorder) startDueSteps(state recording.Recording, isBanned bool) {
 	isIdle := !r.isBusy.Load()
 	if isIdle && !r.isCreated {
 		r.startStep(r.createItem)
@@ -219,7 +203,7 @@ func (r *recorder) advancePage(state recording.Recording) {
 // markReady writes only what the log has committed, so a deposed owner would write the same.
 func (r *recorder) markReady(state recording.Recording, isBanned bool) error {
 	now := r.readClock(r.ctx).latest
-	err := r.catalog.EditItems(r.ctx, catalog.Modify(func(item *catalog.Item) bool {
+	err := r.catalog.EditItems(r.ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
 		if item.State != catalog.StateWriting {
 			return false
 		}
@@ -233,77 +217,4 @@ func (r *recorder) markReady(state recording.Recording, isBanned bool) error {
 		r.metrics.completed[catalog.KindRecording].Inc()
 	}
 	return err
-}
-
-// uploadSegment stores the files of a segment, the source first. It gives up on one only when that has expired.
-func (r *recorder) uploadSegment(segment *recording.Segment, u *upload) {
-	entry := segment.Entry
-	var remaining []int // Indexes of tracks.
-	for index, track := range segment.Tracks {
-		if track.HasFile() && (segment.Sequence >= r.inheritedSequence || !r.isStored(formatFileKey(&r.item, segment.Sequence, track.Name))) {
-			remaining = append(remaining, index)
-		}
-	}
-	for deadline := monotonic.Now() + maxYield; r.options.IsSaturated() && monotonic.Now() < deadline; {
-		if !monotonic.Sleep(r.ctx, pollInterval) {
-			return
-		}
-	}
-	for len(remaining) > 0 {
-		var err error
-		if remaining, err = r.uploadFiles(segment, &entry, remaining); err != nil {
-			r.options.Logger.Debug("storing a segment failed; retrying", "recording", r.item.ID.String(), "sequence", segment.Sequence, "error", err)
-			if !monotonic.Sleep(r.ctx, retryDelay) {
-				return
-			}
-		}
-	}
-	u.entry, u.doneAt = entry, monotonic.Now()
-	u.isDone.Store(true)
-}
-
-// isStored trusts only the bucket. A file in the spool may have a single copy, if its writer failed.
-func (r *recorder) isStored(key string) bool { return !r.storage.mayLack(r.ctx, key) }
-
-// uploadFiles returns the tracks that remain after an error. It removes the expired ones from entry.
-func (r *recorder) uploadFiles(segment *recording.Segment, entry *recording.Entry, tracks []int) ([]int, error) {
-	queuedAt, weight := monotonic.Now(), min(int64(segment.SourceSize), r.options.MaxUploadBytes)
-	if err := r.uploadBytes.Acquire(r.ctx, weight); err != nil {
-		return tracks, err
-	}
-	defer r.uploadBytes.Release(weight)
-	if r.storage.isFull() && !r.options.IsExpired(object.Key{Channel: r.item.Channel, Revision: segment.Revision}) {
-		return tracks, errStorageFull
-	}
-	for ; len(tracks) > 0; tracks = tracks[1:] {
-		mode, name := putMedia, segment.Tracks[tracks[0]].Name
-		if monotonic.Now()-queuedAt > timing.Session {
-			mode = putLate
-		}
-		key := formatFileKey(&r.item, segment.Sequence, name)
-		isFound, err := r.copyLiveFile(r.ctx, r.item.Channel, segment.LiveNames[tracks[0]], key, mode)
-		if err != nil {
-			return tracks, err
-		} else if isFound || r.options.Spool.Check(r.ctx, key) == nil || r.isStored(key) { // Repair adds the second copy.
-			continue
-		}
-		r.metrics.lostFiles.Inc()
-		r.options.Logger.Error("a segment expired before it was archived; the recording has a gap", "channel", r.item.ChannelName, "key", key)
-		if entry.RemoveFile(name); entry.IsLost() {
-			break
-		}
-	}
-	return nil, nil
-}
-
-func (s *Service) copyLiveFile(ctx context.Context, id channel.ID, liveName, key string, mode putMode) (isFound bool, err error) {
-	content, isFound, err := s.options.Live.ReadSegment(ctx, id, liveName)
-	if err != nil || !isFound {
-		return false, err
-	}
-	defer content.Release()
-	if err := s.storage.putFile(ctx, key, content.Bytes(), mode); err != nil {
-		return true, fmt.Errorf("store %s: %w", key, err)
-	}
-	return true, nil
 }

@@ -87,8 +87,8 @@ func (f *fixture) addItem(item catalog.Item) {
 	require.NoError(f.t, f.options.Bucket.Put(f.t.Context(), formatFileKey(&item, 0, "source"), []byte("segment")))
 }
 
-// purgeAt runs one pass with the neighbors' clocks ahead by offsets, and returns the IDs that remain.
-func (f *fixture) purgeAt(offsets ...time.Duration) (ids []recording.ID) {
+// runPurge runs one pass with the neighbors' clocks ahead by offsets, and returns the IDs that remain.
+func (f *fixture) runPurge(offsets ...time.Duration) (ids []recording.ID) {
 	for index := range f.clockOffsets {
 		f.clockOffsets[index].Store(int64(offsets[index%len(offsets)]))
 	}
@@ -127,17 +127,17 @@ func TestPurges(t *testing.T) {
 		item.ID, item.WrittenAt = id, now
 		f.addItem(item)
 	}
-	require.Len(t, f.purgeAt(0), 7)
+	require.Len(t, f.runPurge(0), 7)
 	require.NoError(t, f.DeleteItem(t.Context(), deleted.String()), "a repetition")
-	require.Len(t, f.purgeAt(1000*day, 0), 7, "one wrong clock")
-	require.Len(t, f.purgeAt(23*time.Hour), 7)
-	require.Equal(t, []recording.ID{ready, inProgress, deletedInProgress, abandoned}, f.purgeAt(25*time.Hour))
-	require.Len(t, f.purgeAt(29*day), 4)
+	require.Len(t, f.runPurge(1000*day, 0), 7, "one wrong clock")
+	require.Len(t, f.runPurge(23*time.Hour), 7)
+	require.Equal(t, []recording.ID{ready, inProgress, deletedInProgress, abandoned}, f.runPurge(25*time.Hour))
+	require.Len(t, f.runPurge(29*day), 4)
 	f.retention = 0
-	require.Len(t, f.purgeAt(1000*day), 4)
+	require.Len(t, f.runPurge(1000*day), 4)
 	f.retention = 30 * day
-	require.Equal(t, []recording.ID{inProgress, deletedInProgress, abandoned}, f.purgeAt(31*day))
-	require.Equal(t, []recording.ID{inProgress, deletedInProgress}, f.purgeAt(33*day))
+	require.Equal(t, []recording.ID{inProgress, deletedInProgress, abandoned}, f.runPurge(31*day))
+	require.Equal(t, []recording.ID{inProgress, deletedInProgress}, f.runPurge(33*day))
 }
 
 // BenchmarkPlaylistOf12Hours has a target of 100 ms, without a cached page too.

@@ -42,7 +42,7 @@ func updateSettings(ctx context.Context, client *admin.Client, assignments []str
 
 func printSettings(w io.Writer, settings admin.Settings) {
 	fmt.Fprintln(w, "KEY\tVALUE\tSOURCE")
-	values, _ := settings.Flatten() // A server repeats no key.
+	values, _ := settings.FlattenKeys() // A server repeats no key.
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		source := "configuration"
 		if settings.IsOverridden(key) {

@@ -77,7 +77,7 @@ func (s *server) reloadPeerCertificate() error {
 	address, addressErr := url.Parse(s.config.Advertise.PeerURL)
 	err := errors.Join(certificateErr, keyErr, addressErr)
 	if err == nil {
-		err = s.tls.identity.Renew(certificate, key, address.Hostname())
+		err = s.tls.identity.ReplaceCertificate(certificate, key, address.Hostname())
 	}
 	if err != nil {
 		return fmt.Errorf("load tls.certificate %s and tls.key %s: %w", files.Certificate, files.Key, err)

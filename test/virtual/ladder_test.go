@@ -62,7 +62,7 @@ func sendIngestRequest(c *Cluster, method, requestPath, streamKey string) (statu
 	return status
 }
 
-func upload1440p(c *Cluster, name, streamKey, broadcast string, index int) (status int) {
+func upload1440pSegment(c *Cluster, name, streamKey, broadcast string, index int) (status int) {
 	return sendIngestRequest(c, http.MethodPut, fmt.Sprintf("%s/%s/%d?duration=4&source=1440p60&takeover=true", name, broadcast, index), streamKey)
 }
 
@@ -95,7 +95,7 @@ workers: [{name: runners, count: 8}]
 		streamKey := selectLadder(c, "news", "large")
 		publish := func(broadcast string, firstIndex, count int) {
 			for index := range count {
-				require.Equal(t, http.StatusCreated, upload1440p(c, "news", streamKey, broadcast, firstIndex+index))
+				require.Equal(t, http.StatusCreated, upload1440pSegment(c, "news", streamKey, broadcast, firstIndex+index))
 				time.Sleep(4 * time.Second)
 			}
 		}
@@ -125,7 +125,7 @@ workers: [{name: runners, count: 8}]
 		require.Equal(t, [2]string{"large", "small"}, [2]string{detail.BroadcastLadder, detail.Ladder})
 		require.WithinDuration(t, time.Now().Add(-45*time.Second), detail.StartedAt, 10*time.Second, "a reconnect keeps the start")
 
-		require.Equal(t, http.StatusCreated, upload1440p(c, "news", streamKey, "reconnect", 5))
+		require.Equal(t, http.StatusCreated, upload1440pSegment(c, "news", streamKey, "reconnect", 5))
 		require.Equal(t, http.StatusNoContent, sendIngestRequest(c, http.MethodDelete, "news/reconnect", streamKey))
 		publish("next", 0, 2)
 		for _, playlistPath := range paths {
@@ -188,7 +188,7 @@ events: [{at: 45s, action: kill, target: first}, {at: 80s, action: kill, target:
 		for index := 0; time.Until(r.EndTime) > 10*time.Second; index++ {
 			for _, name := range names {
 				due := time.Now().Add(4 * time.Second / time.Duration(len(names)))
-				require.Equal(t, http.StatusCreated, upload1440p(c, name, streamKeys[name], "a", index))
+				require.Equal(t, http.StatusCreated, upload1440pSegment(c, name, streamKeys[name], "a", index))
 				savedAt[segmentKey{name, int64(index)}] = time.Now()
 				detail, err := c.Admin.GetChannel(t.Context(), name)
 				require.NoError(t, err)

@@ -181,8 +181,8 @@ func (c *Catalog) ListItems(id channel.ID, kind Kind, after *Cursor, limit int, 
 // to delete it. It may be called again with a newer item, also with its own result.
 type Edit func(id recording.ID, current *Item) *Item
 
-// Modify returns an Edit that calls change with a copy of an existing item. change reports whether it has changed that.
-func Modify(change func(*Item) bool) Edit {
+// NewItemEdit returns an Edit that calls change with a copy of an existing item. change reports whether it has changed that.
+func NewItemEdit(change func(*Item) bool) Edit {
 	return func(_ recording.ID, current *Item) *Item {
 		if current != nil {
 			if modified := *current; change(&modified) {

@@ -126,7 +126,7 @@ func (l *Log) Apply(c *timeline.Channel, record *timeline.Record, commit timelin
 		l.collectSegments(c, c.GetNextSequence(), true)
 		return c.Apply(record, commit)
 	default:
-		l.collectRecent(c, c.GetCompleteSequence()) // The window of a snapshot, before a trim.
+		l.collectRecentSegments(c, c.GetCompleteSequence()) // The window of a snapshot, before a trim.
 		if err := c.Apply(record, commit); err != nil {
 			return err
 		}
@@ -158,7 +158,7 @@ func (l *Log) applyChange(c *timeline.Channel, change Change) {
 
 // collectSegments takes the window's segments before nextSequence. isEnd says that the window gets no others.
 func (l *Log) collectSegments(c *timeline.Channel, nextSequence int64, isEnd bool) {
-	l.collectRecent(c, nextSequence)
+	l.collectRecentSegments(c, nextSequence)
 	for index := range l.recordings {
 		r := &l.recordings[index]
 		if isEnd && r.EndSequence == 0 {

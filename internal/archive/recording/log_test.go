@@ -101,8 +101,8 @@ func (o *owner) takeOver() {
 	o.timeline.Recover(o.now, true, func(int64) (time.Duration, bool) { return 0, false })
 }
 
-// archiveAll commits a page for the pending segments of each recording, twice, and finishes the indexed ones.
-func (o *owner) archiveAll() {
+// archivePendingSegments commits a page for the pending segments of each recording, twice, and finishes the indexed ones.
+func (o *owner) archivePendingSegments() {
 	for _, r := range append([]Recording{}, o.log.ListRecordings()...) {
 		for position, segment := range r.Pending {
 			require.Equal(o.t, r.GetPendingSequence()+int64(position), segment.Sequence)
@@ -131,10 +131,10 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 				}
 			},
 			"take over": func(*rapid.T) { o.takeOver() },
-			"archive":   func(*rapid.T) { o.archiveAll() },
+			"archive":   func(*rapid.T) { o.archivePendingSegments() },
 		})
 		o.wait(2 * time.Minute)
-		o.archiveAll()
+		o.archivePendingSegments()
 		require.Empty(t, o.log.ListRecordings())
 		counts := map[int64]int{}
 		for _, r := range o.finished {
@@ -171,7 +171,7 @@ func TestLongRecordingContinuesInANewOne(t *testing.T) {
 	o := newOwner(t)
 	for range maxPageCount + 10 {
 		o.saveSegment()
-		o.archiveAll()
+		o.archivePendingSegments()
 	}
 	require.Len(t, o.finished, 1)
 	require.Equal(t, o.finished[0].EndSequence, o.log.FindRecording(0).FirstSequence)
@@ -190,7 +190,7 @@ func TestPageAndPlaylists(t *testing.T) {
 	var decoded Page
 	require.NoError(t, wire.Decode(wire.Append(nil, MinVersion, &page), MinVersion, &decoded))
 	require.Equal(t, page, decoded)
-	require.Equal(t, PageRef{Count: 4, Duration: 16 * time.Second, LostDuration: 4 * time.Second, Checksum: 9}, page.Summarize(9))
+	require.Equal(t, PageRef{Count: 4, Duration: 16 * time.Second, LostDuration: 4 * time.Second, Checksum: 9}, page.BuildRef(9))
 
 	playlist := Playlist{FirstSequence: 7, Entries: page.Entries, Variants: page.Variants, IsEnded: true}
 	require.Equal(t, strings.Fields(`#EXTM3U #EXT-X-VERSION:3 #EXT-X-TARGETDURATION:4 #EXT-X-PLAYLIST-TYPE:EVENT #EXT-X-MEDIA-SEQUENCE:7

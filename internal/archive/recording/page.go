@@ -51,8 +51,8 @@ func (p *Page) CodeFields(c *wire.Codec) {
 	})
 }
 
-// Summarize returns the reference of the page, whose encoding has checksum.
-func (p *Page) Summarize(checksum uint64) PageRef {
+// BuildRef returns the reference of the page, whose encoding has checksum.
+func (p *Page) BuildRef(checksum uint64) PageRef {
 	ref := PageRef{Count: len(p.Entries), Checksum: checksum}
 	for _, entry := range p.Entries {
 		if ref.Duration += entry.Duration; entry.IsLost() {

@@ -57,7 +57,7 @@ func (l *Log) AnswerQuery(c *timeline.Channel, query Query) Reply {
 	return reply
 }
 
-func (l *Log) collectRecent(c *timeline.Channel, nextSequence int64) {
+func (l *Log) collectRecentSegments(c *timeline.Channel, nextSequence int64) {
 	if l.nextRecentSequence >= nextSequence {
 		return
 	}

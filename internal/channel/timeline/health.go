@@ -24,7 +24,7 @@ func (c *Channel) MeasureHealth(now time.Duration) *channel.Health {
 		return nil
 	}
 	newest, silence := c.segments[len(c.segments)-1], c.GetSilence(now)
-	health := &channel.Health{NominalFrameRate: newest.Info.FrameRate, SilenceSeconds: roundHundredths(silence.Seconds()), Pace: c.judgePace(silence)}
+	health := &channel.Health{NominalFrameRate: newest.Info.FrameRate, SilenceSeconds: roundHundredths(silence.Seconds()), Pace: c.classifyPace(silence)}
 	var duration time.Duration
 	var size, frameCount int
 	var missingCount float64
@@ -49,8 +49,8 @@ func (c *Channel) MeasureHealth(now time.Duration) *channel.Health {
 	return health
 }
 
-// judgePace needs two slow intervals in a row for channel.PaceStarving, since a single stall slows only one.
-func (c *Channel) judgePace(silence time.Duration) channel.Pace {
+// classifyPace needs two slow intervals in a row for channel.PaceStarving, since a single stall slows only one.
+func (c *Channel) classifyPace(silence time.Duration) channel.Pace {
 	if silence > starvingSilence {
 		return channel.PaceStarving
 	}

@@ -33,8 +33,8 @@ func LoadIdentity(caFile, certificateFile, keyFile string) (*Identity, error) {
 // GetCertificate returns the certificate in use.
 func (i *Identity) GetCertificate() *tls.Certificate { return i.certificate.Load() }
 
-// Renew uses a PEM certificate and key for later connections, unless a peer would refuse them for one of hosts.
-func (i *Identity) Renew(certificatePEM, keyPEM []byte, hosts ...string) error {
+// ReplaceCertificate uses a PEM certificate and key for later connections, unless a peer would refuse them for one of hosts.
+func (i *Identity) ReplaceCertificate(certificatePEM, keyPEM []byte, hosts ...string) error {
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
 		return err

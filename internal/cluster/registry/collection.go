@@ -32,7 +32,7 @@ type collection[Value namedValue] struct {
 	kind string // Names a value in errors, such as "ladder".
 }
 
-func (c *collection[Value]) describe(name string) string {
+func (c *collection[Value]) describeValue(name string) string {
 	return fmt.Sprintf("%s %.80q", c.kind, name)
 }
 
@@ -51,7 +51,7 @@ func (c *collection[Value]) readValue(ctx context.Context, r *Registry, name str
 	return readCurrent(ctx, r, func() (Versioned[Value], error) {
 		record := c.get(name)
 		if record == nil {
-			return Versioned[Value]{}, fmt.Errorf("%s %w", c.describe(name), ErrNotFound)
+			return Versioned[Value]{}, fmt.Errorf("%s %w", c.describeValue(name), ErrNotFound)
 		}
 		return Versioned[Value]{record.Value, record.Version}, nil
 	})
@@ -66,7 +66,7 @@ func (c *collection[Value]) putValue(d *draft, value Value, precondition Precond
 			return Versioned[Value]{value, stamp.Version}, nil
 		}
 	}
-	if err := precondition.check(c.describe(value.getName()), stamp.Version, previous != nil, guardedAction); err != nil {
+	if err := precondition.check(c.describeValue(value.getName()), stamp.Version, previous != nil, guardedAction); err != nil {
 		return Versioned[Value]{}, err
 	}
 	stamp = d.createStamp(stamp, precondition.RequestID)
@@ -78,9 +78,9 @@ func (c *collection[Value]) putValue(d *draft, value Value, precondition Precond
 func (c *collection[Value]) deleteValue(d *draft, name string, precondition Precondition) error {
 	previous := c.getDrafted(d, name)
 	if previous == nil {
-		return fmt.Errorf("%s %w", c.describe(name), ErrNotFound)
+		return fmt.Errorf("%s %w", c.describeValue(name), ErrNotFound)
 	}
-	if err := precondition.check(c.describe(name), previous.Version, true, ""); err != nil {
+	if err := precondition.check(c.describeValue(name), previous.Version, true, ""); err != nil {
 		return err
 	}
 	c.deleteDrafted(d, name)
@@ -95,7 +95,7 @@ func (c *collection[Value]) planRestore(r *Registry, field string, values []Valu
 		if err := value.validate(); err != nil {
 			return nil, fmt.Errorf("%s[%d]: %w", field, index, err)
 		} else if seen[name] {
-			return nil, fmt.Errorf("%w: %s is repeated", ErrInvalidArgument, c.describe(name))
+			return nil, fmt.Errorf("%w: %s is repeated", ErrInvalidArgument, c.describeValue(name))
 		} else if err := r.checkFormat(field); err != nil {
 			return nil, err
 		}

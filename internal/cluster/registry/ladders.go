@@ -36,7 +36,7 @@ type Ladder struct {
 
 func (l Ladder) getName() string { return l.Name }
 
-func (l Ladder) convert() *media.NamedLadder {
+func (l Ladder) buildNamedLadder() *media.NamedLadder {
 	named := &media.NamedLadder{Name: l.Name}
 	for _, r := range l.Renditions {
 		if r.AudioOnly {
@@ -57,7 +57,7 @@ func (l Ladder) validate() error {
 			return fmt.Errorf("%w: renditions[%d]: %w", ErrInvalidArgument, index, err)
 		}
 	}
-	if video := l.convert().Video; len(video) == 0 {
+	if video := l.buildNamedLadder().Video; len(video) == 0 {
 		return fmt.Errorf("%w: renditions has no video rendition, expected 1 to %d", ErrInvalidArgument, media.MaxRenditionCount)
 	} else if err := video.Validate(); err != nil {
 		return fmt.Errorf("%w: renditions: %w", ErrInvalidArgument, err)
@@ -99,7 +99,7 @@ func (r LadderRendition) validate(earlier []LadderRendition) error {
 
 // checkLowestRendition keeps the work that is never shed as small for each channel as with the configured ladder.
 func (r *Registry) checkLowestRendition(ladder Ladder) error {
-	lowest, limit := ladder.convert().Video[0], r.options.DefaultLadder[0]
+	lowest, limit := ladder.buildNamedLadder().Video[0], r.options.DefaultLadder[0]
 	if lowest.GetPixelRate() > limit.GetPixelRate() {
 		return fmt.Errorf("%w: renditions: the lowest of ladder %q is %dx%d at %v fps; it is never shed, so it must have no more pixels per second than the default ladder's %dx%d at %v fps",
 			ErrInvalidArgument, ladder.Name, lowest.Width, lowest.Height, lowest.FrameRate, limit.Width, limit.Height, limit.FrameRate)
@@ -200,7 +200,7 @@ func (r *Registry) ListLadders(ctx context.Context) ([]Ladder, error) {
 // GetLadder returns a named ladder from memory, or nil for an empty name and an unknown one.
 func (r *Registry) GetLadder(name string) *media.NamedLadder {
 	if record := r.mirror.ladders.get(name); record != nil {
-		return record.Value.convert()
+		return record.Value.buildNamedLadder()
 	}
 	return nil
 }
@@ -208,7 +208,7 @@ func (r *Registry) GetLadder(name string) *media.NamedLadder {
 // GetLadders returns the named ladders from memory.
 func (r *Registry) GetLadders() (ladders []*media.NamedLadder) {
 	for _, ladder := range r.mirror.ladders.listValues() {
-		ladders = append(ladders, ladder.convert())
+		ladders = append(ladders, ladder.buildNamedLadder())
 	}
 	return ladders
 }

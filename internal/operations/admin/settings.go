@@ -19,8 +19,8 @@ const overriddenField = "overridden"
 // Settings is the body of /v1/settings. It is nested like the configuration file.
 type Settings map[string]any
 
-// Flatten returns each value's text by its key in the configuration, such as webhook.url.
-func (s Settings) Flatten() (registry.Settings, error) {
+// FlattenKeys returns each value's text by its key in the configuration, such as webhook.url.
+func (s Settings) FlattenKeys() (registry.Settings, error) {
 	values := registry.Settings{}
 	return values, flattenSection(values, "", s)
 }
@@ -91,7 +91,7 @@ func (h *Handler) putSettings(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	update, err := body.Flatten()
+	update, err := body.FlattenKeys()
 	if err != nil {
 		return 0, nil, err
 	}

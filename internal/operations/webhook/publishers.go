@@ -88,7 +88,7 @@ func (r *Reporter) Run(ctx context.Context) {
 	defer watch.Wait()
 	watch.Go(func() { r.options.Store.Watch(ctx, starvingKeyPrefix, r.applyChange) })
 	monotonic.Repeat(ctx, reportInterval, func() {
-		transactions, refusalCount := r.draftEvents(r.options.ListPublishers())
+		transactions, refusalCount := r.buildTransactions(r.options.ListPublishers())
 		if len(transactions) == 0 {
 			return
 		}
@@ -116,8 +116,8 @@ func (r *Reporter) applyChange(change kv.Change) {
 	}
 }
 
-// draftEvents returns the transactions that are due. refusalCount of them are queued refusals.
-func (r *Reporter) draftEvents(publishers []channel.Publisher) (transactions []kv.Transaction, refusalCount int) {
+// buildTransactions returns the transactions that are due. refusalCount of them are queued refusals.
+func (r *Reporter) buildTransactions(publishers []channel.Publisher) (transactions []kv.Transaction, refusalCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	starvingCount, ended := 0, maps.Clone(r.starving)
@@ -126,7 +126,7 @@ func (r *Reporter) draftEvents(publishers []channel.Publisher) (transactions []k
 		if p.Pace == channel.PaceStarving {
 			starvingCount++
 		}
-		if transaction, isDue := r.draftChange(p); isDue && len(transactions) < maxReportCount {
+		if transaction, isDue := r.buildChangeTransaction(p); isDue && len(transactions) < maxReportCount {
 			transactions = append(transactions, transaction)
 		}
 	}
@@ -140,8 +140,8 @@ func (r *Reporter) draftEvents(publishers []channel.Publisher) (transactions []k
 	return append(transactions, r.refusals...), len(r.refusals)
 }
 
-// draftChange is conditional on the mirrored key, so an outdated mirror or a former owner repeats no event.
-func (r *Reporter) draftChange(p channel.Publisher) (transaction kv.Transaction, isDue bool) {
+// buildChangeTransaction is conditional on the mirrored key, so an outdated mirror or a former owner repeats no event.
+func (r *Reporter) buildChangeTransaction(p channel.Publisher) (transaction kv.Transaction, isDue bool) {
 	stored, exists := r.starving[p.ID]
 	key, wasStarving := starvingKeyPrefix+p.ID.String(), exists && string(stored.Value) == p.Broadcast
 	event := channel.Event{Channel: p.Name, Broadcast: p.Broadcast}
