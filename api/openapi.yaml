@@ -533,7 +533,7 @@ paths:
       summary: Get a picture of the live broadcast
       description: >-
         It has the source's aspect ratio, at most 480x270 pixels (270x480 upright) and 64 KiB, and is replaced with each segment, so it is at most 10 s old.
-        While renditions are shed or no worker runs, the last one stays. A source that needs no rendition has none.
+        While renditions are shed or no worker runs, the last one stays.
       security: []
       responses:
         "200": {description: "Cacheable for 2 s, with an ETag.", content: {image/jpeg: {}}}

@@ -65,6 +65,7 @@ A segment under 2 s was measured as 4 s, so 1 s at 200 Mbit/s passed; an encoder
 
 A listener accepts one connection per 64 KiB of heap. Viewers get 503 beyond half of that or of `limits.connections`, a third of the descriptors, or one request per 128 KiB of heap.
 Segments being sent may hold a quarter of the buffers; responses older than 4 s are then cut off.
+Beyond three HTTP/2 requests per 256 KiB of heap, a connection may have two, and further ones are reset.
 
 | A publisher that | Gets |
 | --- | --- |

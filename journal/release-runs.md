@@ -228,7 +228,7 @@ An independent test of the media fixes, by a model, left five leads. All repeate
 - **A quarantined worker may publish through another server for 2 s.** The quarantine travels with the cluster status, which takes up to 1 s to the controller and 1 s back, and longer during its failover. That is part of the 60 s in which a wrong worker is out; invalid bytes are refused by any server regardless. See `TestEveryServerRefusesAQuarantinedWorkerWithinTwoSeconds`.
 - **48 workers stay on one server after a partition of 2 s.** While a third reconnects, the controller may count under 40 and name a delegate, which stays up to 80 workers. A pool that grows from 39 reaches the same state, and the promises hold through that server's crash. See `TestPoolThatWasBrieflySmallSurvivesItsDelegate`.
 - **With two of three disks full, the healthy member leads a recovery every 0.6 s.** An invitation overrides the others' restart delay, and they fail again. In six minutes, 636 recoveries took 0.18 cores, and the healthy server's memory, disk use and descriptors did not grow. Writes resumed 1.4 s after the disks had space, and nothing was lost. A member that is not invited waits out its restart delay of up to 30 s: that explains one repair of 31 s, and writes took 12 s to resume in a run in which the healthy member led no recovery. See `TestRecoveriesWithTwoFailingDisksLoseNoCommit`.
-- **`TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.** Workers without CPU time expose [that release's timing](bugs/append-interval-in-old-upgrade.md#on-overloaded-cores), a known issue.
+- **`TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.** Workers without CPU time expose [that release's timing](bugs/append-interval-in-old-upgrade.md), a known issue.
 - **An ended playlist was removed 16 s late after a kill of all servers.** The broadcast ended at 462.4 s, the servers were down from 468.3 s for up to 9.3 s, and the last 200 was at 493.4 s, about 15 s after their return. An outage restarts that period, because no viewer could read the last entries. 0.3.0 has the same code, but its documents omitted the exception. See `TestOutageOfTheClusterRestartsTheListingOfAnEndedPlaylist`.
 
 ### After 7cc7ae7

@@ -52,7 +52,8 @@ ladder:
 
 # How long a segment stays stored, or longer if HLS requires that.
 retention: 2m
-# A broadcast ends after this long without a segment: 5s to 1h. Disks must hold all channels for this time plus 90s.
+# A broadcast ends after this long without a segment: 5s to 1h. Disks must hold all channels for this time plus 90s,
+# because one silent publisher delays the deletion of all segments.
 reconnect_window: 30s
 # Decisions are batched for this long before they are committed to etcd. A shorter time costs more CPU.
 commit_interval: 100ms
