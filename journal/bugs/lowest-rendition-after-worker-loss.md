@@ -20,3 +20,13 @@
 | A factor of 2.5, or 4.5, instead of 1.5 | 23, or 4 |
 | The reserve at any load, which changes 16 scenarios | 3 |
 | The reserve from a quarter of the supply (chosen) | 4 |
+
+A later search varied how long before its deadline a bundle with the lowest rendition must end. No value removes the gaps. The best one trades two fifths of them for 0.9% more misses of higher renditions in this scenario,
+and would shorten the bundles of every other load, whose capacity was not measured with it. So the values stayed.
+
+| Reserve without a backlog; with one | Gaps, seeds 1 to 100 | Seeds 101 to 400 | Higher renditions missed, seeds 1 to 100 |
+| --- | --- | --- | --- |
+| 1 s; 0.5 s (kept) | 13 | 34 | 25,040 |
+| 1 s; 1 s | 11 | | 25,172 |
+| 1.25 s; 1.25 s | 6 | 22 | 25,330 |
+| 1.5 s; 1.5 s | 7 | | 25,792 |
