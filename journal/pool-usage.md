@@ -42,3 +42,19 @@ The first version scanned or sorted all tokens for a wrong token, for a revocati
 
 50,000 workers need more cores, so they are sessions in `BenchmarkListWorkers`: a page of 100 takes 12 ms and one of 25,000 takes 80 ms, mostly outside the scheduler's lock.
 Collecting lent time from each session held that lock for 25 ms. Heartbeats now add to their pool's sum.
+
+### What 30,000 read tokens cost
+
+Both clusters had 30,000 signed channels and three servers on three shared cores.
+
+| | With the tokens | Without |
+| --- | --- | --- |
+| 3,000 workers, alternating, cores saturated: servers' cores | 1.69, 1.46, 1.64, and 1.44 with a profiler | 1.24, 1.23, 1.35 |
+| Late listings in those | 508, 245, 225, 696 | 0, 0, 11 |
+| 600 workers, both clusters at once: servers' cores | 0.69, 0.64 | 0.60, 0.60 |
+| Late listings in those | 52, 0 | 0, 0 |
+| One server's live heap | 128 MB | 80 MB |
+| One garbage collection, about every 10 s: CPU time; duration | 0.28 to 0.42 s; 0.5 to 0.9 s | 0.13 to 0.30 s; 0.2 to 0.6 s |
+
+No code for tokens appears in the profile, and the CPU time between collections is the same. The tokens cost 1.6 KB of heap each, and so longer collections, which ran on one processor.
+That these delay the listings when no core is free is likely, but not shown. More processors during a collection, or a registry with fewer pointers, were not tried.

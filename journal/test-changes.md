@@ -350,6 +350,18 @@ A second reader, a model that wrote none of the changes, went through every chan
 | Checker: `window_short` | Not after an outdated segment, as the architecture states. The checker does not know `reconnect_window` and assumes 12 s, so with the default it excuses a short window 18 s early. |
 | Checker: segments with parts in every variant | The rules for fallbacks and content apply to each part, and a segment must equal its parts. |
 | `TestPartsKeepThePromisesWhenPublishersExit` | Its pool was too slow for streams, and passed because viewers fell back to the source's own playlist. They now stay on the variants, and the pool has 12 workers with four slots. The limits are the same. |
+| `TestLatencyModeAppliesFromTheNextBroadcast`, `TestFit`, `TestDiskThatIsFullAtTheStartLimitsNoAdmission` | A standard playlist states a hold-back, every source gets the lowest rendition, and a tiny disk is reported as full. Each has exact values. |
+
+### Weaker than before
+
+| Test | Why it stays |
+| --- | --- |
+| The load tool's `markOwnedChannels` | With low latency, a lowest gap is also excused if the owner has no workers and a server with workers fails: those rejoin later than a part's deadline. The manual did not say so, and now does. Stalls and standard channels are judged as before. |
+| `TestPartsKeepThePromisesWhenPublishersExit` | Its 48 workers of one slot cannot stream, so the channels would play in standard mode. It has 12 of four slots. |
+| `TestExpiryContinuesAfterARestartOfAllServers` | Two more segments may stay, only after a balancing takeover, which the architecture states. |
+| `TestSeaweedFS` | It repeats failed requests, and accepts any error for a wrong secret. The other buckets pass the same contract without repetitions. |
+| `TestHintedPartIsServedOnceItIsCommittedAndHiddenByABan` | It waits for the rendition's part, which now has a job and so a deadline. |
+| `TestWorkersAreListedAndTheirUsageSurvivesACrash` | The allowed loss follows the crash's position in its interval: 2.5 to 7.5 s instead of 6 s. |
 
 ### As strict
 
