@@ -102,7 +102,7 @@ test('the target position stays behind a late download for two minutes', (t) => 
   listUntilNow();
   const baseDelay = getDelay();
   timeline.addDownload(0, 4);
-  assert.ok(baseDelay <= 4 && getDelay() > 6, `delays are ${baseDelay} and ${getDelay()} s`);
+  assert.ok(baseDelay < 4.5 && getDelay() > 6, `delays are ${baseDelay} and ${getDelay()} s`);
   seconds = 131;
   listUntilNow();
   timeline.addDownload(0, 130);

@@ -21,7 +21,7 @@ export function launchChromium() {
 const pageServer = createServer((_, response) => response.setHeader('Content-Type', 'text/html').end('<!doctype html><video width=320 height=180 autoplay></video>'));
 await new Promise((resolve) => pageServer.listen(0, '127.0.0.1', resolve).unref());
 
-/** Runs in the page. Each player has its default settings, apart from maxHeight. */
+/** Runs in the page. Each player has its default settings, apart from maxHeight, with which video.js also ignores parts. */
 async function playInPage({kind, url, maxHeight, startsLate}) {
   const video = document.querySelector('video');
   const recording = window.recording = {frames: [], errors: []};
@@ -54,7 +54,7 @@ async function playInPage({kind, url, maxHeight, startsLate}) {
     await player.attach(video);
     player.load(url).catch(({code}) => recording.errors.push(`load error ${code}`));
   } else if (kind === 'video.js') {
-    const player = videojs(video, {autoplay: true, html5: {vhs: {limitRenditionByPlayerDimensions: false}}});
+    const player = videojs(video, {autoplay: true, html5: {vhs: {limitRenditionByPlayerDimensions: false, llhls: !maxHeight}}});
     player.on('error', () => recording.errors.push(player.error().message));
     player.qualityLevels().on('addqualitylevel', ({qualityLevel}) => {
       if (qualityLevel.height > maxHeight) qualityLevel.enabled = false;

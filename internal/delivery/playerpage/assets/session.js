@@ -141,7 +141,7 @@ export class LiveSession extends Stream {
     this.#completeSeek();
     if (video.paused || video.playbackRate === 0 || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
     const isMediaGone = timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
-    const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#bufferedSequence > this.#getSequence() + 1);
+    const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#hasLaterMedia());
     if (video.ended || this.#isAtEnd()) this.#finish(this.hls.latestLevelDetails.endSN + 1);
     else if (video.error) this.#finish(this.#getSequence() + 1);
     else if (isStuck) this.#finish(this.#getSequence());
@@ -164,6 +164,13 @@ export class LiveSession extends Stream {
     const {latestLevelDetails: details, mainForwardBufferInfo: buffer, inFlightFragments} = this.hls;
     return details?.live === false && !this.video.paused && !this.video.seeking && this.#bufferedSequence === details.endSN
       && buffer?.len < startupSeconds && ['IDLE', 'ENDED'].includes(inFlightFragments.main.state);
+  }
+
+  /** Returns whether a later segment is buffered, or is listed while hls.js loads nothing (journal/bugs/page-stops-loading-parts.md). */
+  #hasLaterMedia() {
+    const {latestLevelDetails: details, mainForwardBufferInfo: buffer, inFlightFragments} = this.hls;
+    return this.#bufferedSequence > this.#getSequence() + 1
+      || details?.edge - buffer?.end > maxHoleSeconds && buffer.len < startupSeconds && !inFlightFragments.main.state.startsWith('FRAG_LOADING') && Boolean(details.partList);
   }
 
   /** With B-frames, a segment's first picture is after its start. A seek between them would wait for ever. */
