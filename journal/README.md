@@ -95,6 +95,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [hls-gaps](hls-gaps.md): gaps and fallbacks in HLS
 - [deadline](deadline.md): one deadline per segment
 - [players](players.md): what real players did
+- [viewer-delay](viewer-delay.md): the hold-back, the proxies' timeouts and the measured delays with parts
 - [origin-throughput](origin-throughput.md): playlists per core
 - [edge-timeouts](edge-timeouts.md): wait limits, whole segments and routing by holder
 - [edge-cache](edge-cache.md): an nginx edge that never goes backward

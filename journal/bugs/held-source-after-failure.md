@@ -1,4 +1,4 @@
-# A failure can add to the source's hold after a long absence (open)
+# A failure can add to the source's hold after a long absence
 
 - **Found by** an independent test of [the hold](no-reserve-after-reconnect.md), by a model. Release 0.3.0 does not have it.
 - **Symptom.** After a broadcaster's absence of 7 s or more, with one server paused, `source/filled.m3u8` served the first new segment up to 12.3 s after its upload through a proxy.
@@ -17,4 +17,5 @@
 
   In a first pair of runs for the last column, only hls.js switched. Nobody stalled with 5.5 s. With 7 s all five viewers stalled for 0.3 to 1.0 s, also those on the source; the machine's load was about 50, and the cause was not traced.
   A [shorter timeout in HAProxy](balancer-paused-server.md) had caused regressions, and 2 s would still exceed the limit.
-- **Tests.** `TestHeldSourceIsTimelyAfterAFailedUpload` and `TestHeldSourceIsTimelyBehindABalancer` are expected to fail. `TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload` has the cases that pass.
+- **Fix.** `master.m3u8` now refers to `source/bN-filled.m3u8`, so no player switches from `source/filled.m3u8`, whose hold is 2.5 s. The variant keeps 7 s, for the table's reason, and a failure still adds to that.
+- **Tests.** `TestHeldSourceIsTimelyAfterAFailedUpload` and `TestHeldSourceIsTimelyBehindABalancer` now pass, as does `TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload`.
