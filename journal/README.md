@@ -83,6 +83,8 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [result-size-limit](result-size-limit.md): refusing results far above their bitrate
 - [resident-encoder](resident-encoder.md): a resident process that forks for each job
 - [encoder-effort](encoder-effort.md): effort by frame type and content
+- [encoder-cycles](encoder-cycles.md): where a segment's cycles go, and what limits them
+- [slow-effort](slow-effort.md): idle capacity for the most watched channels
 - [encoder-sandbox](encoder-sandbox.md): confining the encoder without privileges
 
 ## Playback

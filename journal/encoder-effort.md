@@ -58,7 +58,7 @@ Those four took 219, 223, 227 and 201 MiB of anonymous memory.
 
 ## The effort `slow`
 
-It is x264's preset with our rate control and a lookahead of 14. On the held-out gameplay it took 2.8 times the reference's CPU time in one run, for -12 to -19% of the bitrate. Nothing assigns it yet.
+It is x264's preset with our rate control and a lookahead of 14. On the held-out gameplay it took 2.8 times the reference's CPU time in one run, for -12 to -19% of the bitrate. [Cheaper settings](slow-effort.md) have replaced it.
 
 ## Result
 

@@ -15,7 +15,7 @@ With one ladder those sums are in ladder order, which release 0.3.1 reads. Messa
 Ladders per channel must wait for format 4, since an older server knows only the configured one.
 
 **Room for effort.** A line is an action, a pixel rate and a rank, and `demandTable` walks a list of steps with a saving each. Economy settings already start with the least watched channel.
-A slower preset is one more action before `ActionNone`, with its own work per group, and before both classes. The zero line must keep meaning normal effort: it is what a server has before its first directive.
+A slower preset was to be ([it got its own line](slow-effort.md)) one more action before `ActionNone`, with its own work per group, and before both classes. The zero line must keep meaning normal effort: it is what a server has before its first directive.
 
 The cost model learns its costs [by picture size](named-ladders.md).
 

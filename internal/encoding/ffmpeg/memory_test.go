@@ -16,6 +16,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
+// slotLimitScript limits address space, not resident memory: a slot's 256 MiB, and 24 MiB that FFmpeg never touches.
+const slotLimitScript = `ulimit -d 286720; exec ffmpeg "$@"`
+
 // checkLimitedEncode compares the results with those without a limit, because FFmpeg skips a frame that it cannot allocate.
 func checkLimitedEncode(t *testing.T, limited *Encoder, request encoder.Request) error {
 	results, err := limited.Encode(t.Context(), request)
@@ -44,8 +47,7 @@ func TestLookaheadLeavesMemoryToTheDecoder(t *testing.T) {
 			stream := runFFmpeg(t, nil, "-f lavfi -i "+sourceArguments+" -frames:v 44 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -f mpegts -")
 			request := buildRequest(t, [][]byte{stream}, 0)
 			request.Outputs = media.NewDefaultLadder().Fit(request.Info.Format)
-			// The limit is 256 MiB, and 24 MiB of address space that FFmpeg never touches.
-			e, _ := replaceProgram(t, Options{KeepsPriority: true, Timeout: 5 * time.Minute}, `ulimit -d 286720; exec ffmpeg "$@"`)
+			e, _ := replaceProgram(t, Options{KeepsPriority: true, Timeout: 5 * time.Minute}, slotLimitScript)
 			require.NoError(t, checkLimitedEncode(t, e, request))
 		})
 	}
@@ -86,7 +88,7 @@ func TestBundleWith1080pFitsASlotWithoutSpareMemory(t *testing.T) {
 	stream := runFFmpeg(t, nil, "-f lavfi -i testsrc2=r=60:s=2560x1440 -refs 3 -bf 2 -frames:v 30 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -f mpegts -")
 	request := buildRequest(t, [][]byte{stream}, 0)
 	request.Outputs = append(media.NewDefaultLadder(), media.Rendition{Width: 1920, Height: 1080, FrameRate: 60, Bitrate: 6_000_000}).Fit(request.Info.Format)
-	e, _ := replaceProgram(t, Options{KeepsPriority: true, SpareMemory: 1, Timeout: 5 * time.Minute}, `ulimit -d 286720; exec ffmpeg "$@"`)
+	e, _ := replaceProgram(t, Options{KeepsPriority: true, SpareMemory: 1, Timeout: 5 * time.Minute}, slotLimitScript)
 	results, err := assembleEncoder(e.options, e.scaler).Encode(t.Context(), request) // It validates each result's size and frames.
 	require.NoError(t, err)
 	require.Len(t, results, 5)

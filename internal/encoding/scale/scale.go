@@ -1,4 +1,4 @@
-// Package scale reduces 8-bit planes with a bicubic filter. It needs AVX2, and takes half of the time of zimg,
+// Package scale reduces 8-bit planes with a bicubic filter. It needs AVX2, and takes two thirds of the time of zimg,
 // whose pictures it matches within rounding: weights have 7 bits, and the samples between its two passes have 8.
 //
 // Both passes filter across lines. For the horizontal one, a strip of rows is transposed while it is in the cache.
