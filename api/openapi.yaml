@@ -409,7 +409,7 @@ paths:
         - {name: video_pause, in: query, description: "For the status: the input's video has paused for over 4 s. Formerly `shortened_pause`, which is still accepted.", schema: {type: boolean}}
         - {name: track_gap, in: query, description: "For the status: one track of the input has skipped time that the other has not.", schema: {type: boolean}}
         - {name: audio_overlap, in: query, description: "For the status: the input's audio timestamps have overlapped.", schema: {type: boolean}}
-        - {name: parts, in: query, description: "For low latency: `SECONDS:BYTES` of each part in the body. A part lasts 0.5 to 0.58 s, or less at the segment's end. It starts with a whole frame that carries an SPS and a PPS, the first part with an IDR frame. Parts are never repaired.", schema: {type: string, examples: ["0.5:376000,0.5:188000"]}}
+        - {name: parts, in: query, description: "For low latency: `SECONDS:BYTES` of each part in the body. A part lasts 0.5 to 0.58 s, or less at the segment's end. It starts with a whole frame that carries an SPS and a PPS. A segment that starts without an IDR frame holds none. Parts are never repaired.", schema: {type: string, examples: ["0.5:376000,0.5:188000"]}}
         - {name: first_part, in: query, description: "The number of the segment's parts that are saved and precede the body. The other parameters describe the body. If `reconnect_window` passes first, the segment ends with the saved parts, and the answer is 409.", schema: {type: integer}}
         - {name: open, in: query, description: "More parts will follow. It needs `accepts_parts` and an index above 0; after 412, send the whole segment.", schema: {type: boolean}}
         - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
@@ -476,6 +476,7 @@ paths:
                   end_ticks: {type: integer, description: The 33-bit video DTS after the newest segment. Absent if the channel is offline.}
                   video_only: {type: boolean, description: "True if the playlists are live and have no audio track, else absent. Most players stop where a track appears."}
                   accepts_parts: {type: boolean, description: A new broadcast would have low latency.}
+                  has_parts: {type: boolean, description: "The playlists are live and have parts. Viewers stall unless every further segment has them."}
                   sample_rate: {type: integer, description: Of the newest segment's audio. Absent if it has none.}
                   channel_count: {type: integer, description: Of the newest segment's audio. Absent if it has none.}
         default: {$ref: "#/components/responses/Error"}

@@ -125,8 +125,8 @@ func checkPart(index int, earlier, part media.SegmentInfo) error {
 	switch {
 	case part.Duration > media.PartTargetDuration+time.Millisecond && part.FrameCount > maxOverlongPartFrames:
 		return fmt.Errorf("part %d lasts %v; the limit is %v", index, part.Duration, media.PartTargetDuration)
-	case index == 0 && part.Dependent:
-		return errors.New("part 0 must start with an IDR keyframe")
+	case earlier.Dependent && (!part.Dependent || part.Keyframes[0] > 0):
+		return fmt.Errorf("part %d has an IDR keyframe, expected none in a segment that starts without one", index)
 	case index > 0 && (format != earlier.Format || part.Opaque != earlier.Opaque):
 		return fmt.Errorf("part %d has another format than its segment", index)
 	case index > 0 && !part.Opaque && max(errorTicks, -errorTicks) > maxErrorTicks:

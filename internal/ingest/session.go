@@ -107,6 +107,12 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 		return nil, err
 	}
 	options := segmenter.Options{OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious, GetTime: monotonic.Now}
+	if opened.isCommitted && opened.latencyMode != channel.LatencyLow {
+		// Without a description, the stream is still published, as whole segments.
+		if description, _ := s.describeChannel(ctx, p.channel.ID); description.NeedsParts {
+			opened.latencyMode = channel.LatencyLow
+		}
+	}
 	if opened.isCommitted && opened.latencyMode == channel.LatencyLow {
 		options.OnPart, opened.parts.hasNewest = opened.offerPart, make(chan struct{}, 1)
 		// A standby starts with its newest complete segment. Stock players stay behind by all that this repeats.

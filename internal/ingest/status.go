@@ -116,7 +116,7 @@ func (s *session) recordInput(segment *queuedSegment, size int, receipt timeline
 	}
 	status := s.monitor.describeInput(s.protocol, options.ServerName, savedSegment{
 		Irregularities: segment.Irregularities, info: segment.Info, size: size, arrivedAt: segment.cutTime, receipt: receipt,
-		hasParts: len(segment.Parts) > 0 && !segment.Info.EndsInGOP && receipt.AcceptsParts, latencyWarning: latencyWarning,
+		hasParts: len(segment.Parts) > 0 && receipt.AcceptsParts, latencyWarning: latencyWarning,
 		keyframes:     s.monitor.gops.acceptInterval(segment.KeyframeInterval, segment.Info),
 		hasExtraAudio: segment.AudioTrackCount > 1, hasSilence: segment.AudioTrackCount > 0 && segment.Silence > maxUnreportedSilence,
 	})
@@ -159,7 +159,7 @@ func (s *Service) recordUpload(id channel.ID, u *upload, receipt timeline.Receip
 		Irregularities: u.Irregularities, info: info, index: u.source.Index, size: u.source.Object.Size, arrivedAt: u.receiveTime, receipt: receipt,
 		hasExtraAudio: u.hasExtraAudio, isRepaired: u.isRepaired,
 	}
-	if segment.hasParts = receipt.AcceptsParts && len(u.source.Parts) > 0 && !info.EndsInGOP; receipt.AcceptsParts {
+	if segment.hasParts = receipt.AcceptsParts && len(u.source.Parts) > 0; receipt.AcceptsParts {
 		segment.latencyWarning = warningStandardUpload
 	}
 	previous := monitor.latest

@@ -34,6 +34,7 @@ func getPrevious(description timeline.Description) (previous segmenter.Previous,
 	}
 	return segmenter.Previous{
 		EndTicks: description.EndTicks, Audio: aac.FindAudioConfig(description.Format), IsVideoOnly: description.Live && description.Format.AudioCodec == "",
+		HasParts: description.NeedsParts,
 	}, true
 }
 
@@ -136,10 +137,11 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 		SampleRate   int    `json:"sample_rate,omitempty"`
 		ChannelCount int    `json:"channel_count,omitempty"`
 		AcceptsParts bool   `json:"accepts_parts,omitempty"`
+		HasParts     bool   `json:"has_parts,omitempty"`
 	}
-	timeline.AcceptsParts = description.CanNameParts && s.getLatencyMode(p.channel) == channel.LatencyLow
+	timeline.AcceptsParts = description.NeedsParts || description.CanNameParts && s.getLatencyMode(p.channel) == channel.LatencyLow
 	if previous, exists := getPrevious(description); exists {
-		timeline.EndTicks, timeline.IsVideoOnly = &previous.EndTicks, previous.IsVideoOnly
+		timeline.EndTicks, timeline.IsVideoOnly, timeline.HasParts = &previous.EndTicks, previous.IsVideoOnly, previous.HasParts
 		var format media.Format
 		previous.Audio.Describe(&format)
 		timeline.SampleRate, timeline.ChannelCount = format.SampleRate, format.ChannelCount

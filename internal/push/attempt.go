@@ -76,6 +76,7 @@ type timelineFields struct {
 	SampleRate   int    `json:"sample_rate"`
 	ChannelCount int    `json:"channel_count"`
 	AcceptsParts bool   `json:"accepts_parts"` // Also in a receipt.
+	HasParts     bool   `json:"has_parts"`
 
 	startRevision string // From the response's header.
 }

@@ -30,7 +30,7 @@ type PartUpload struct {
 // partStream is this worker's execution of one job.Stream. It starts at once and takes no slot, because it mostly
 // waits for parts: the scheduler leaves it a share of the cores.
 type partStream struct {
-	parts  chan encoder.SourcePart // Has room for a whole segment. It is nil once it is closed.
+	parts  chan encoder.SourcePart // Has room for a whole segment and its preroll. It is nil once it is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
@@ -69,7 +69,7 @@ func (s *session) startStream(ctx context.Context, id job.StreamID, lease *worke
 			delete(s.partStreams, ended)
 		}
 	}
-	p := &partStream{parts: make(chan encoder.SourcePart, media.MaxPartCount+1)}
+	p := &partStream{parts: make(chan encoder.SourcePart, 2*media.MaxPartCount)}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	s.partStreams[id] = p
 	w.addStreams(1)

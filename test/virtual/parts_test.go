@@ -236,7 +236,7 @@ func TestHintedPartIsServedOnceItIsCommittedAndHiddenByABan(t *testing.T) {
 	})
 }
 
-func TestLatencyModeAppliesFromTheNextBroadcast(t *testing.T) {
+func TestLatencyModeAppliesFromTheNextPlaylists(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{Configure: func(c *config.Config) { c.LatencyMode = channel.LatencyLow }}, func(t *testing.T, c *Cluster) {
 		streamKey := createChannel(c, "news")
@@ -245,7 +245,7 @@ func TestLatencyModeAppliesFromTheNextBroadcast(t *testing.T) {
 			time.Sleep(14 * time.Second)
 			_, text := fetchFromAny(c, sourceDirectory+"index.m3u8")
 			require.Equal(t, expected == channel.LatencyLow, strings.Contains(text, "#EXT-X-PART"), text)
-			require.Equal(t, expected != channel.LatencyLow, strings.Contains(text, "PART-HOLD-BACK=12.000\n"), text)
+			require.Equal(t, expected == channel.LatencyLow, strings.Contains(text, "PART-HOLD-BACK"), text)
 			detail, err := c.Admin.GetChannel(t.Context(), "news")
 			require.NoError(t, err)
 			require.Equal(t, expected, detail.Input.LatencyMode)
@@ -255,10 +255,15 @@ func TestLatencyModeAppliesFromTheNextBroadcast(t *testing.T) {
 		requireMode(channel.LatencyLow, "")
 		setLatencyMode(c, channel.LatencyStandard)
 		requireMode(channel.LatencyLow, "")
-		backupEncoder.startEncoder(c, c.Servers[1], "news?takeover=true", streamKey, time.Hour)
+		longEncoder := testEncoder{name: 'l', keyframeInterval: 10 * time.Second}
+		longEncoder.startEncoder(c, c.Servers[1], "news?takeover=true", streamKey, 16*time.Second)
+		requireMode(channel.LatencyLow, "") // Its viewers would stall otherwise.
+		time.Sleep(10 * time.Second)
+		backupEncoder.startEncoder(c, c.Servers[1], "news", streamKey, 16*time.Second)
 		requireMode(channel.LatencyStandard, "")
+		time.Sleep(10 * time.Second)
 		setLatencyMode(c, channel.LatencyDefault)
-		testEncoder{name: 'l', keyframeInterval: 10 * time.Second}.startEncoder(c, c.Servers[2], "news?takeover=true", streamKey, time.Hour)
+		longEncoder.startEncoder(c, c.Servers[2], "news", streamKey, time.Hour)
 		requireMode(channel.LatencyStandard, "low latency needs an IDR")
 
 		_, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{LatencyMode: new(channel.LatencyMode("fast"))})

@@ -30,6 +30,8 @@ type Description struct {
 	Ladder *media.NamedLadder `json:"ladder,omitempty"`
 	// CanNameParts is the result of that method.
 	CanNameParts bool `json:"can_name_parts,omitempty"`
+	// NeedsParts is set if a new broadcast has low latency, whatever the channel's mode.
+	NeedsParts bool `json:"needs_parts,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
 	// Health is the result of MeasureHealth, which the owner adds.
@@ -63,7 +65,7 @@ func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(new(c.GetNewestInfo())), c.GetNewestInfo().Format
 	description.EarlierFormats, description.NewestEpoch = map[int64]media.Format{}, c.GetNewestEpoch()
-	description.CanNameParts, description.Ladder = c.CanNameParts(), new(*c.GetNamedLadder())
+	description.CanNameParts, description.NeedsParts, description.Ladder = c.CanNameParts(), c.needsParts(), new(*c.GetNamedLadder())
 	for _, standby := range c.sessions.standbys {
 		if standby.claim.exists && standby.activity != ActivityClosed && description.Live {
 			description.StandbyCount++

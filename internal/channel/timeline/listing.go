@@ -33,8 +33,8 @@ func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {
 	}
 	listed.Gap = s.entries[rendition].gap
 	if s.variants != nil {
-		pieces := s.listPieces(rendition)
-		if listed.Object = &pieces[0].Object; len(pieces) > 1 || pieces[0].Size != listed.Object.Size {
+		pieces := c.listPieces(s, rendition)
+		if listed.Object = &pieces[0].Object; len(pieces) > 1 || pieces[0].Size != listed.Object.Size || pieces[0].JoinSize > 0 {
 			listed.Pieces = pieces
 		}
 	} else if listed.Object == &s.Object {

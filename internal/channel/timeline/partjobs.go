@@ -15,12 +15,18 @@ func (c *Channel) GetFeed(sequence int64) (feed job.Feed, exists bool) {
 	if source == nil || source.variants == nil || isComplete && source.variants.getCount() == len(source.Parts) {
 		return feed, false
 	}
-	return job.Feed{
+	feed = job.Feed{
 		SegmentID: job.SegmentID{Channel: c.id, Sequence: sequence}, Source: source.Object, Info: source.Info, Parts: source.Parts, IsComplete: isComplete,
 		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, IsBroadcastStart: source.Index == 0,
 		Taken: c.ListTakenParts(sequence), Deadlines: slices.Clone(source.variants.deadlines),
 		Extension: source.variants.extension,
-	}, true
+	}
+	if s := c.findDependentSegment(sequence); s != nil {
+		for _, earlier := range c.findJobPreroll(s) {
+			feed.Preroll, feed.PrerollFrameCount = append(feed.Preroll, earlier.Object), feed.PrerollFrameCount+earlier.Info.FrameCount-int(slices.Max(earlier.Info.Keyframes[:]))
+		}
+	}
+	return feed, true
 }
 
 // ListFeeds returns the result of GetFeed for every segment. It follows Recover.

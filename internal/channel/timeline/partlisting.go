@@ -39,7 +39,12 @@ type Piece struct {
 	// JoinSize, unless it is 0, is the size of the first part. A player has not decoded the bytes before Offset,
 	// so those are that part's preroll.
 	JoinSize int
+	// Preroll, with a JoinSize, holds the earlier segments that are also part of that preroll, oldest first.
+	Preroll []object.Ref
 }
+
+// ListObjects returns Preroll followed by Object.
+func (p *Piece) ListObjects() []object.Ref { return append(slices.Clip(p.Preroll), p.Object) }
 
 // CodeFields implements wire.Message.
 func (p *Piece) CodeFields(codec *wire.Codec) {
@@ -47,11 +52,12 @@ func (p *Piece) CodeFields(codec *wire.Codec) {
 	wire.Int(codec, &p.Offset)
 	wire.Int(codec, &p.Size)
 	wire.Int(codec, &p.JoinSize)
+	wire.Slice(codec, &p.Preroll, (*object.Ref).CodeFields)
 }
 
 // locatePart returns the bytes that a rendition, or SourceIndex, lists for a committed part.
-func (s *sourceRecord) locatePart(rendition, index int) Piece {
-	supplier := rendition
+func (c *Channel) locatePart(rendition int, position PartPosition) Piece {
+	s, index, supplier := c.findSourceRecord(position.Sequence), position.Index, rendition
 	if rendition != SourceIndex {
 		supplier = s.variants.renditions[rendition].suppliers[index]
 	}
@@ -66,16 +72,22 @@ func (s *sourceRecord) locatePart(rendition, index int) Piece {
 			}
 		}
 	}
-	if rendition != SourceIndex && piece.Offset > 0 && !s.Info.Opaque && s.variants.renditions[rendition].suppliers[index-1] != supplier {
+	switch {
+	case rendition == SourceIndex || s.Info.Opaque || index > 0 && s.variants.renditions[rendition].suppliers[index-1] == supplier:
+	case supplier == SourceIndex && s.Info.Dependent:
+		if piece.Preroll = c.listFallbackPreroll(c.findDependentSegment(position.Sequence)); len(piece.Preroll) > 0 {
+			piece.JoinSize = piece.Size
+		}
+	case piece.Offset > 0:
 		piece.JoinSize = piece.Size
 	}
 	return piece
 }
 
 // listPieces returns the bytes of a complete rendition with parts.
-func (s *sourceRecord) listPieces(rendition int) (pieces []Piece) {
+func (c *Channel) listPieces(s *segment, rendition int) (pieces []Piece) {
 	for index := range s.Parts {
-		piece := s.locatePart(rendition, index)
+		piece := c.locatePart(rendition, PartPosition{Sequence: s.sequence, Index: index})
 		if last := len(pieces) - 1; last >= 0 && pieces[last].Object == piece.Object && pieces[last].Offset+pieces[last].Size == piece.Offset {
 			pieces[last].Size += piece.Size
 		} else {
@@ -129,7 +141,7 @@ func (p PartPlaylist) ListParts(sequence int64) []media.Part {
 	}
 }
 
-// HasParts reports whether the playlist can list parts up to its end. A segment that ends inside a GOP is followed by one without parts.
+// HasParts reports whether the playlist can list parts up to its end.
 func (p PartPlaylist) HasParts() bool {
 	if p.View > ViewFilled || p.Rendition == MultivariantIndex || p.IsVariant && !p.hasVariantParts() {
 		return false
@@ -139,8 +151,12 @@ func (p PartPlaylist) HasParts() bool {
 		return false
 	}
 	sequence := p.GetPosition().NextSequence
-	newest := p.findSource(sequence - 1)
-	return p.findSource(sequence) != nil || newest != nil && !newest.Info.EndsInGOP && p.findSourceRecord(sequence) == nil
+	return p.findSource(sequence) != nil || p.findSource(sequence-1) != nil && p.findSourceRecord(sequence) == nil
+}
+
+// IsIndependent reports whether decoding can start at the first part of a segment with parts.
+func (p PartPlaylist) IsIndependent(sequence int64) bool {
+	return p.Rendition != SourceIndex || !p.findSource(sequence).Info.Dependent
 }
 
 // HadParts reports whether any segment of the window has had parts, also one that is no longer listed.
@@ -219,7 +235,7 @@ func (c *Channel) FindPart(rendition int, position PartPosition) (Piece, error) 
 	}
 	switch {
 	case position.Index >= 0 && position.Index < len(p.ListParts(position.Sequence)):
-		return p.findSource(position.Sequence).locatePart(rendition, position.Index), nil
+		return c.locatePart(rendition, position), nil
 	case position == p.GetNextPart() && p.HasParts() && !c.hasEndTag():
 		return Piece{}, ErrPartPending
 	}

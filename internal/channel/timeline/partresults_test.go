@@ -384,3 +384,31 @@ func TestWindowKeepsAPartHoldBackAfterItsLastPart(t *testing.T) {
 	require.Contains(t, text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=12.000\n#EXT-X-MEDIA-SEQUENCE:")
 	require.NotContains(t, text, "SEQUENCE:0\n#EXT-X-DISCONTINUITY-SEQUENCE")
 }
+
+func TestDependentSegmentHasPartsAndAPrerollForItsJobsAndFallbacks(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	first := o.newPartSource("a", 0, 8)
+	first.Info.EndsInGOP, first.Info.Keyframes[0] = true, 60
+	o.save(first, 1)
+	o.advance(2 * media.TargetDuration)
+	require.True(t, o.GetPartPlaylist(0, o.windowID).HasParts())
+
+	saveDependent := func(partCount int) {
+		source := o.newPartSource("a", 1, partCount)
+		source.Info.Dependent = true
+		o.save(source, 1)
+		o.advance(2 * media.TargetDuration)
+	}
+	saveDependent(2)
+	feed, _ := o.GetFeed(1)
+	require.Equal(t, []any{[]object.Ref{first.Object}, 180}, []any{feed.Preroll, feed.PrerollFrameCount})
+	piece, err := o.FindPart(0, PartPosition{Sequence: 1})
+	require.NoError(t, err)
+	require.Equal(t, []any{"preroll+source[0:1]", feed.Preroll}, []any{describePiece(piece), piece.Preroll})
+	require.Contains(t, string(RenderParts(o.GetPartPlaylist(0, o.windowID), ViewFilled)), `-1.0.ts",INDEPENDENT=YES`)
+	require.Contains(t, string(RenderParts(o.GetPartPlaylist(SourceIndex, o.windowID), ViewFilled)), "-1.0.ts\"\n")
+
+	saveDependent(8)
+	require.Equal(t, "deadline preroll+source[0:8]", o.describeEntry(1, 0))
+	require.Equal(t, feed.Preroll, o.follower.GetListedEntry(1, 0).Pieces[0].Preroll)
+}

@@ -70,6 +70,12 @@ func (c *Channel) CanNameParts() bool {
 	return c.hasSessions() && (c.windowID != 0 || c.hasEndTag())
 }
 
+// needsParts reports whether a new broadcast would continue playlists with parts. It has low latency then, whatever
+// the channel's mode, because the viewers' buffers are too short for whole segments.
+func (c *Channel) needsParts() bool {
+	return !c.isEnded && c.GetPartPlaylist(SourceIndex, 0).HasParts()
+}
+
 // findSession returns the session of source, or the one that it would open.
 func (c *Channel) findSession(source *Source) *Session {
 	if standby := c.findStandby(source.Broadcast); standby != nil {

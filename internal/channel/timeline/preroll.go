@@ -16,11 +16,23 @@ func (c *Channel) findPreroll(s *segment) []*segment {
 	end := int(s.sequence - c.firstSequence)
 	start := end
 	// The frames of s need earlier ones even if it starts at a recovery point.
-	for needsEarlier := s.Info.Dependent; start > 0 && needsEarlier && c.segments[start].continuesGOP(c.segments[start-1]); {
+	for needsEarlier := s.Info.Dependent; start > 0 && needsEarlier && s.continuesGOP(c.segments[start-1]); {
 		start--
-		needsEarlier = !c.segments[start].Info.IsDecodingStart()
+		s = c.segments[start]
+		needsEarlier = !s.Info.IsDecodingStart()
 	}
 	return c.segments[start:end]
+}
+
+// findDependentSegment returns the open or complete segment at sequence if that is Dependent, or else nil.
+func (c *Channel) findDependentSegment(sequence int64) *segment {
+	switch source := c.findSourceRecord(sequence); {
+	case !source.Info.Dependent:
+		return nil
+	case sequence == c.GetNextSequence():
+		return &segment{sourceRecord: *source, sequence: sequence}
+	}
+	return c.findSegment(sequence)
 }
 
 // findJobPreroll returns the last maxPrerollDuration of findPreroll, after the GOP that leading pictures may need. If that omits

@@ -139,6 +139,9 @@ func (c *Channel) proposeImplicitSession(source *Source) []Record {
 }
 
 func (c *Channel) newOpenRecord(opened Session) Record {
+	if c.needsParts() {
+		opened.LatencyMode = channel.LatencyLow
+	}
 	return Record{Kind: KindOpenSession, Channel: c.id, session: &opened}
 }
 

@@ -96,8 +96,5 @@ func appendSegmentName(text []byte, entry *timeline.ListedEntry) []byte {
 	if entry.NeedsIDR {
 		text = append(text, IDRPrefix...)
 	}
-	for _, earlier := range entry.Preroll {
-		text = append(earlier.AppendToken(text), PrerollSeparator...)
-	}
-	return append(entry.Object.AppendToken(text), ".ts"...)
+	return append(entry.Object.AppendToken(appendPreroll(text, entry.Preroll)), ".ts"...)
 }

@@ -35,7 +35,7 @@ func appendParts(text []byte, p timeline.PartPlaylist, sequence int64) []byte {
 	for index, part := range p.ListParts(sequence) {
 		text = appendDuration(append(text, "#EXT-X-PART:DURATION="...), part.Duration)
 		text = append(AppendPartName(append(text, `,URI="`...), p.GetWindowID(), timeline.PartPosition{Sequence: sequence, Index: index}), '"')
-		if index == 0 { // hls.js stalls after a switch if a later part has the attribute.
+		if index == 0 && p.IsIndependent(sequence) { // hls.js stalls after a switch if a later part has the attribute.
 			text = append(text, ",INDEPENDENT=YES"...)
 		}
 		text = append(text, '\n')

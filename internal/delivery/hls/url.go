@@ -72,15 +72,35 @@ func ParsePartName(name string) (window timeline.WindowID, position timeline.Par
 	return window, position, id != 0 && string(AppendPartName(nil, window, position)) == name
 }
 
-// PiecesPrefix starts the name of a segment that consists of pieces, each as OBJECT.OFFSET.SIZE.JOIN_SIZE.
+// PiecesPrefix starts the name of a segment that consists of pieces, each as [PREROLL~...]OBJECT.OFFSET.SIZE.JOIN_SIZE.
 const PiecesPrefix = "pieces."
 
 func appendPieces(text []byte, pieces []timeline.Piece) []byte {
 	text = append(text, PiecesPrefix...)
 	for _, piece := range pieces {
+		text = appendPreroll(text, piece.Preroll)
 		text = fmt.Appendf(piece.Object.AppendToken(text), ".%d.%d.%d.", piece.Offset, piece.Size, piece.JoinSize)
 	}
 	return append(text, "ts"...)
+}
+
+func appendPreroll(text []byte, preroll []object.Ref) []byte {
+	for _, earlier := range preroll {
+		text = append(earlier.AppendToken(text), PrerollSeparator...)
+	}
+	return text
+}
+
+// ParseTokens returns the objects of a preroll, followed by the one that needs it. Each is within the size of a segment.
+func ParseTokens(tokens string) (refs []object.Ref, isValid bool) {
+	for token := range strings.SplitSeq(tokens, PrerollSeparator) {
+		ref, err := object.ParseToken(token)
+		if err != nil || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(refs) > timeline.MaxListedPreroll {
+			return nil, false
+		}
+		refs = append(refs, ref)
+	}
+	return refs, true
 }
 
 // ParsePieces returns the pieces in a segment's name. Each is within its object, and all are within the size of a segment.
@@ -88,14 +108,21 @@ func ParsePieces(name string) (pieces []timeline.Piece, isValid bool) {
 	const fieldCount = 4
 	fields, totalSize := strings.Split(strings.TrimPrefix(name, PiecesPrefix), "."), 0
 	for ; len(fields) > fieldCount && len(pieces) < media.MaxPartCount; fields = fields[fieldCount:] {
-		ref, err := object.ParseToken(fields[0])
+		refs, isValid := ParseTokens(fields[0])
+		if !isValid {
+			return nil, false
+		}
+		ref := refs[len(refs)-1]
 		var numbers [fieldCount - 1]int
 		for index := range numbers {
 			number, _ := strconv.ParseUint(fields[1+index], 10, 30) // The comparison below detects an error.
 			numbers[index] = int(number)
 		}
 		piece := timeline.Piece{Object: ref, Offset: numbers[0], Size: numbers[1], JoinSize: numbers[2]}
-		if totalSize += piece.Size; err != nil || piece.Size == 0 || piece.Offset+piece.Size > ref.Size || piece.JoinSize > piece.Size || max(ref.Size, totalSize) > media.MaxSegmentSize {
+		if len(refs) > 1 {
+			piece.Preroll = refs[:len(refs)-1]
+		}
+		if totalSize += piece.Size; piece.Preroll != nil && piece.JoinSize == 0 || piece.Size == 0 || piece.Offset+piece.Size > ref.Size || piece.JoinSize > piece.Size || totalSize > media.MaxSegmentSize {
 			return nil, false
 		}
 		pieces = append(pieces, piece)

@@ -44,7 +44,7 @@ func (o *Origin) servePart(w http.ResponseWriter, r *http.Request, target channe
 	if err != nil {
 		return err
 	}
-	return o.sendMedia(w, r, mediaResponse{refs: []object.Ref{piece.Object}, pieces: []timeline.Piece{piece}, isPart: true, isAudio: isAudio, tag: name})
+	return o.sendMedia(w, r, mediaResponse{refs: piece.ListObjects(), pieces: []timeline.Piece{piece}, isPart: true, isAudio: isAudio, tag: name})
 }
 
 // findChunk narrows a piece to the one chunk that holds it, so that no segment is joined for a part.
@@ -65,10 +65,10 @@ func (o *Origin) findChunk(ctx context.Context, piece timeline.Piece) (timeline.
 func parsePiecesName(name string, id channel.ID) (response mediaResponse, isValid bool) {
 	response.pieces, isValid = hls.ParsePieces(name)
 	for _, piece := range response.pieces {
-		response.refs, isValid = append(response.refs, piece.Object), isValid && piece.Object.Channel == id
+		response.refs = append(response.refs, piece.ListObjects()...)
 	}
 	response.tag = strconv.FormatUint(object.ComputeChecksum([]byte(name)), 16)
-	return response, isValid
+	return response, isValid && belongToChannel(response.refs, id)
 }
 
 // joinPieces returns the concatenation of pieces, each with the preroll that it needs.
@@ -81,19 +81,21 @@ func (o *Origin) joinPieces(ctx context.Context, pieces []timeline.Piece) (*buff
 	}
 	var joined []byte
 	for _, piece := range pieces {
-		stored, err := o.readObject(ctx, piece.Object)
+		var err error
+		joined, err = o.joinObjects(ctx, piece.ListObjects(), func(contents [][]byte) ([]byte, error) { return appendPiece(joined, contents, piece) })
 		if err != nil {
 			return nil, err
-		}
-		joined, err = appendPiece(joined, stored.Bytes(), piece)
-		if stored.Release(); err != nil {
-			return nil, fmt.Errorf("%w: %w", errNotFound, err)
 		}
 	}
 	return buffer.Wrap(joined), nil
 }
 
-func appendPiece(joined, content []byte, piece timeline.Piece) ([]byte, error) {
+// appendPiece takes the contents of piece.ListObjects.
+func appendPiece(joined []byte, contents [][]byte, piece timeline.Piece) ([]byte, error) {
+	preroll, content := slices.Clip(contents[:len(piece.Preroll)]), contents[len(piece.Preroll)]
+	if piece.Offset > 0 {
+		preroll = append(preroll, content[:piece.Offset])
+	}
 	data := content[piece.Offset:][:piece.Size]
 	if piece.JoinSize == 0 {
 		return append(joined, data...), nil
@@ -101,7 +103,7 @@ func appendPiece(joined, content []byte, piece timeline.Piece) ([]byte, error) {
 	first := data[:piece.JoinSize]
 	stream, err := mpegts.Demux(first)
 	if err == nil && !stream.Video[0].IsKeyframe {
-		first, err = mpegts.JoinPreroll([][]byte{content[:piece.Offset]}, first, false)
+		first, err = mpegts.JoinPreroll(preroll, first, len(piece.Preroll) > 0)
 	}
 	return slices.Concat(joined, first, data[piece.JoinSize:]), err
 }

@@ -60,11 +60,7 @@ func (b *partBackend) addEncoding(t *testing.T, size string) (pieces []timeline.
 	return pieces
 }
 
-func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
-	b := &partBackend{backend: &backend{view: cluster.View{HasQuorum: true}}}
-	own, fallback := b.addEncoding(t, "320x180"), b.addEncoding(t, "160x90")
-	fallback[2].JoinSize = fallback[2].Size
-	b.pieces = slices.Concat(own[:2], fallback[2:])
+func (b *partBackend) startOrigin(t *testing.T) (fetchPath func(path string, expectedStatus int) []byte) {
 	o, err := New(Options{
 		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
 		Registry: b, Playlists: b, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
@@ -72,12 +68,20 @@ func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	o.RegisterRoutes(mux)
-	fetchPath := func(path string, expectedStatus int) []byte {
+	return func(path string, expectedStatus int) []byte {
 		response := httptest.NewRecorder()
 		mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/hls/live/"+path, nil))
 		require.Equal(t, expectedStatus, response.Code, path)
 		return response.Body.Bytes()
 	}
+}
+
+func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
+	b := &partBackend{backend: &backend{view: cluster.View{HasQuorum: true}}}
+	own, fallback := b.addEncoding(t, "320x180"), b.addEncoding(t, "160x90")
+	fallback[2].JoinSize = fallback[2].Size
+	b.pieces = slices.Concat(own[:2], fallback[2:])
+	fetchPath := b.startOrigin(t)
 	var parts [][]byte
 	for index := range b.pieces {
 		parts = append(parts, fetchPath(fmt.Sprintf("360p30/b5-0.%d.ts", index), http.StatusOK))
@@ -99,12 +103,34 @@ func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
 	}
 }
 
+func TestFallbackInADependentSegmentDecodesWithEarlierSegments(t *testing.T) {
+	b := &partBackend{backend: &backend{view: cluster.View{HasQuorum: true}}}
+	parts := b.addEncoding(t, "160x90")
+	var refs []object.Ref // Two segments of two parts each.
+	for _, content := range [][]byte{b.contents[0][:parts[2].Offset], b.contents[0][parts[2].Offset:]} {
+		refs = append(refs, object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(len(b.contents))}, Size: len(content)})
+		b.contents = append(b.contents, content)
+	}
+	fetchPath := b.startOrigin(t)
+	for index, part := range parts[2:] {
+		offset := part.Offset - parts[2].Offset
+		b.pieces = append(b.pieces, timeline.Piece{Object: refs[1], Offset: offset, Size: part.Size, JoinSize: part.Size, Preroll: refs[:1]})
+		joined := fetchPath(fmt.Sprintf("360p30/b5-0.%d.ts", index), http.StatusOK)
+		require.Equal(t, 45+15*index, mpegtstest.CountDecodedFrames(t, joined))
+		path := fmt.Sprintf("segments/pieces.%s~%s.%d.%d.", refs[0].AppendToken(nil), refs[1].AppendToken(nil), offset, part.Size)
+		require.Equal(t, joined, fetchPath(fmt.Sprint(path, part.Size, ".ts"), http.StatusOK))
+		fetchPath(path+"0.ts", http.StatusNotFound)
+	}
+	refs[0].Channel = 2
+	fetchPath(fmt.Sprintf("segments/pieces.%s~%s.0.%d.%[3]d.ts", refs[0].AppendToken(nil), refs[1].AppendToken(nil), parts[2].Size), http.StatusNotFound)
+}
+
 func TestFallbackInsideAGOPShowsNoEarlierPicture(t *testing.T) {
 	b := &partBackend{}
 	piece := b.addEncoding(t, "160x90")[2]
 	knownbug.ExpectFailure(t, "the decoder outputs 45 pictures", func(t *testing.T) {
 		piece.JoinSize = piece.Size
-		part, err := appendPiece(nil, b.contents[0], piece)
+		part, err := appendPiece(nil, b.contents, piece)
 		require.NoError(t, err)
 		count := mpegtstest.CountDecodedFrames(t, part)
 		require.Equal(t, 15, count, "the decoder outputs %d pictures", count)

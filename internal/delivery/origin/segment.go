@@ -14,7 +14,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -65,7 +64,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 type mediaResponse struct {
 	refs     []object.Ref
 	needsIDR bool
-	// pieces, if set, has the range of each of refs. Otherwise all but the last of refs are its preroll.
+	// pieces, if set, has the ranges of refs. Otherwise all but the last of refs are its preroll.
 	pieces  []timeline.Piece
 	isPart  bool
 	isAudio bool // The video track is removed.
@@ -135,15 +134,15 @@ func parseSegmentName(name string, id channel.ID) (response mediaResponse, isVal
 		name, response.needsIDR = strings.CutPrefix(name, hls.IDRPrefix)
 	}
 	tokens, hasSuffix := strings.CutSuffix(name, ".ts")
-	for token := range strings.SplitSeq(tokens, hls.PrerollSeparator) {
-		ref, err := object.ParseToken(token)
-		if err != nil || ref.Channel != id || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(response.refs) > timeline.MaxListedPreroll {
-			return response, false
-		}
-		response.refs = append(response.refs, ref)
+	if response.refs, isValid = hls.ParseTokens(tokens); !isValid || !belongToChannel(response.refs, id) {
+		return response, false
 	}
 	response.tag = strconv.FormatUint(response.refs[len(response.refs)-1].Checksum, 16)
 	return response, hasSuffix && (!response.isAudio || len(response.refs) == 1)
+}
+
+func belongToChannel(refs []object.Ref, id channel.ID) bool {
+	return !slices.ContainsFunc(refs, func(ref object.Ref) bool { return ref.Channel != id })
 }
 
 func (o *Origin) readObject(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
@@ -165,20 +164,31 @@ func (o *Origin) readSegment(ctx context.Context, refs []object.Ref, needsIDR bo
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	var segments [][]byte
+	joined, err := o.joinObjects(ctx, refs, func(segments [][]byte) ([]byte, error) {
+		return mpegts.JoinPreroll(segments[:len(segments)-1], segments[len(segments)-1], needsIDR)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return buffer.Wrap(joined), nil
+}
+
+// joinObjects returns the result of join, which must not retain the contents of refs.
+func (o *Origin) joinObjects(ctx context.Context, refs []object.Ref, join func(contents [][]byte) ([]byte, error)) ([]byte, error) {
+	var contents [][]byte
 	for _, ref := range refs {
 		stored, err := o.readObject(ctx, ref)
 		if err != nil {
 			return nil, err
 		}
 		defer stored.Release()
-		segments = append(segments, stored.Bytes())
+		contents = append(contents, stored.Bytes())
 	}
-	joined, err := mpegts.JoinPreroll(segments[:len(segments)-1], segments[len(segments)-1], needsIDR)
+	joined, err := join(contents)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNotFound, err)
 	}
-	return buffer.Wrap(joined), nil
+	return joined, nil
 }
 
 func isPartialOrConditional(r *http.Request) bool {

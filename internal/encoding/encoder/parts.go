@@ -7,6 +7,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
+// PrerollIndex is the Index of a SourcePart that holds a whole segment of a Dependent segment's preroll.
+const PrerollIndex = -1
+
 // SourcePart is one part of a source segment.
 type SourcePart struct {
 	Index    int
@@ -22,7 +25,7 @@ type PartRequest struct {
 	Threads int               // As in Request.
 	// FirstIndex is the first part that is encoded. Earlier ones begin with the part that has its keyframe, and are only decoded.
 	FirstIndex int
-	// Parts delivers consecutive parts. Closing it ends the encode.
+	// Parts delivers the preroll, oldest first, and then consecutive parts. Closing it ends the encode.
 	Parts <-chan SourcePart
 	// WritePart receives each encoded part in order, with a result for each output. busyTime is the time since the previous
 	// call in which the encoder did not wait for Parts. Calls are serialized, and an error ends the encode.

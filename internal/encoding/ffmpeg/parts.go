@@ -72,7 +72,9 @@ type partCutter struct {
 	request    *encoder.PartRequest
 	startPTS   int64
 	startIndex int
-	lastDTS    *int64 // Only the goroutine that reads parts uses it.
+	// Only the goroutine that reads parts uses these fields.
+	lastDTS *int64
+	preroll [][]byte
 
 	mutex sync.Mutex // Guards the fields below.
 	// parts holds the source frames of the parts that are not written.
@@ -107,6 +109,9 @@ func (c *partCutter) readStart(ctx context.Context) (video []media.Sample, err e
 		default:
 			continue
 		}
+		if c.request.Info.Dependent {
+			return c.prependPreroll(video)
+		}
 		for index := min(prerollCount, len(video)-1); index >= 0; index-- {
 			if video[index].IsKeyframe {
 				video[index].Data = insertUnits(video[index].Data, collectParameterSets(video[:index]))
@@ -115,6 +120,20 @@ func (c *partCutter) readStart(ctx context.Context) (video []media.Sample, err e
 		}
 		return nil, fmt.Errorf("%w: no keyframe precedes part %d", encoder.ErrInput, c.request.FirstIndex)
 	}
+}
+
+// prependPreroll gives the frames of earlier segments the timestamps just before video, so that they are only decoded.
+func (c *partCutter) prependPreroll(video []media.Sample) ([]media.Sample, error) {
+	frames, _, err := mpegts.CollectPreroll(c.preroll, video)
+	if c.preroll = nil; err != nil {
+		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
+	}
+	frames = slices.DeleteFunc(frames, h264.IsDisposable)
+	for index := range frames {
+		ticks := video[0].DTS - int64(len(frames)-index)
+		frames[index].PTS, frames[index].DTS = ticks, ticks
+	}
+	return append(frames, video...), nil
 }
 
 // mayLackFrames reports whether a frame that follows in decode order could be presented among the last of presented.
@@ -130,10 +149,16 @@ func mayLackFrames(presented []media.Sample, frameRate float64) bool {
 // readPart returns the next part with its frames, or no frames after the last.
 func (c *partCutter) readPart(ctx context.Context) (part encoder.SourcePart, video []media.Sample, err error) {
 	var isOpen bool
-	select {
-	case part, isOpen = <-c.request.Parts:
-	case <-ctx.Done():
-		return part, nil, ctx.Err()
+	for {
+		select {
+		case part, isOpen = <-c.request.Parts:
+		case <-ctx.Done():
+			return part, nil, ctx.Err()
+		}
+		if part.Index != encoder.PrerollIndex {
+			break
+		}
+		c.preroll = append(c.preroll, part.Data)
 	}
 	c.mutex.Lock()
 	if c.activeAt = time.Now(); isOpen && part.Index >= c.request.FirstIndex {

@@ -21,6 +21,7 @@ type testParts struct {
 	parts   []encoder.SourcePart
 	muxers  []encoder.PartMuxer
 	data    []byte
+	preroll [][]byte
 }
 
 // newTestParts cuts the source in decode order before each of boundaries.
@@ -57,7 +58,10 @@ func (p *testParts) describe(firstIndex, index, outputIndex int) encoder.PartDes
 
 // encode returns the worker's results of the parts from firstIndex on.
 func (p *testParts) encode(t testing.TB, firstIndex int) (results [][][]byte) {
-	parts := make(chan encoder.SourcePart, len(p.parts))
+	parts := make(chan encoder.SourcePart, len(p.preroll)+len(p.parts))
+	for _, data := range p.preroll {
+		parts <- encoder.SourcePart{Index: encoder.PrerollIndex, Data: data}
+	}
 	for _, part := range p.parts {
 		parts <- part
 	}
@@ -104,6 +108,39 @@ func TestPartsHaveTheSourcesPicturesTimestampsAndAudio(t *testing.T) {
 					expectedNumbers = append(expectedNumbers, (frames.Start+index)*output.FrameDivisor%25)
 					require.Equal(t, presented[(frames.Start+rank)*output.FrameDivisor].PTS, stream.Video[index].PTS)
 					require.Equal(t, source.Video[(frames.Start+index)*output.FrameDivisor].DTS, stream.Video[index].DTS)
+				}
+				require.Equal(t, expectedNumbers, decodeFrameNumbers(t, published))
+			}
+		})
+	}
+}
+
+func TestPartsOfADependentSegmentAreDecodedAfterItsPreroll(t *testing.T) {
+	for firstIndex := range 2 {
+		t.Run(fmt.Sprint("from part ", firstIndex), func(t *testing.T) {
+			t.Parallel()
+			// The first three parts stand for two earlier segments, and the others start 25 frames after the keyframe.
+			p := newTestParts(t, 29, 73, 85, 101)
+			p.info.Dependent, p.info.Keyframes = true, media.Keyframes{}
+			p.preroll, p.parts, p.muxers = [][]byte{slices.Concat(p.parts[0].Data, p.parts[1].Data), p.parts[2].Data}, p.parts[3:], nil
+			for index := range p.parts {
+				part := &p.parts[index]
+				part.Index, part.Frames = index, media.FrameRange{Start: part.Frames.Start - 85, End: part.Frames.End - 85}
+				mux, _, err := OpenPart(p.info, *part)
+				require.NoError(t, err)
+				p.muxers = append(p.muxers, mux)
+			}
+			results := p.encode(t, firstIndex)
+			for outputIndex, output := range p.outputs {
+				var published []byte
+				for offset, result := range results {
+					var err error
+					published, err = p.muxers[firstIndex+offset](published, p.describe(firstIndex, firstIndex+offset, outputIndex), result[outputIndex])
+					require.NoError(t, err)
+				}
+				var expectedNumbers []int
+				for index := p.parts[firstIndex].Frames.Start; index < 120-85; index += output.FrameDivisor {
+					expectedNumbers = append(expectedNumbers, (85+index)%25)
 				}
 				require.Equal(t, expectedNumbers, decodeFrameNumbers(t, published))
 			}

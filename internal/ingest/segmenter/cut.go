@@ -171,8 +171,12 @@ func chooseForcedCut(frames []queuedFrame) int {
 
 // cutBefore ends the open segment before its frame at index.
 func (s *Segmenter) cutBefore(index int) {
-	s.cuts = append(s.cuts, newCut(s.getOpenFrames(), index))
+	open := s.getOpenFrames()
+	s.cuts = append(s.cuts, newCut(open, index))
 	s.openIndex += index
+	if next := &open[index]; open[0].role != startsSegment && next.role == startsSegment && s.canStartParts(next) {
+		s.startParts(next)
+	}
 }
 
 // cutAtEnd ends the open segment after the last frame of either track.

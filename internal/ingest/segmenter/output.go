@@ -97,6 +97,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 		if previous, exists := s.options.FindPrevious(); exists {
 			output.startTicks, output.lastAudioPTS = previous.EndTicks, previous.EndTicks+minDTSLead-1
 			output.audioConfig, output.isVideoOnly = cmp.Or(output.audioConfig, previous.Audio), previous.IsVideoOnly
+			s.parts.isPermanent = s.parts.isPermanent || previous.HasParts && first.role != startsSegment
 		}
 	}
 	video, pictures := splitFrames(s.video.frames[:c.frameCount])
@@ -152,7 +153,6 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 		Silence:          media.ConvertToDuration(audio.SilenceTicks),
 		AudioTrackCount:  s.audioTrackCount, Irregularities: output.gaps.Irregularities,
 	}
-	output.preroll.addSegment(&segment, video, pictures)
 	segment = s.joinPart(segment, c, video, pictures)
 	output.index++
 	output.startTicks += durationTicks

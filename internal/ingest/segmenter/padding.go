@@ -59,7 +59,8 @@ func (s *Segmenter) padOldestCut(video []media.Sample, pictures []h264.Picture, 
 	c, count, stepped := s.cuts[0], countPaddingFrames(frameRate), video
 	frames := s.video.frames[:c.frameCount]
 	if frames[0].role == startsLaterPart && len(video) < count { // A player may also load the whole segment.
-		stepped = slices.Concat(s.parts.video, video)
+		earlier, _ := splitFrames(s.parts.video.frames)
+		stepped = slices.Concat(earlier, video)
 	}
 	if !needsPadding(stepped, c.endDTS+dtsOffset, count) || !allowsPadding(frames) {
 		return video, pictures

@@ -13,7 +13,10 @@ import (
 // the tables, the parameter sets and the audio of one, and the segment is their concatenation.
 //
 // An emitted part cannot move to the next segment. So a segment ends at a keyframe if the next one is not expected
-// in time, whereas one without parts waits for it. A segment has parts only if it starts with an IDR picture.
+// in time, whereas one without parts waits for it.
+//
+// Players stall when a playlist loses its parts, so a stream keeps them, also in the Dependent segments of a long GOP.
+// Only its first segment, which is never saved in parts, can still lose them.
 
 // partRole says what a frame starts, once the open frames are cut before it.
 type partRole uint8
@@ -30,7 +33,7 @@ var (
 	minPartTicks    = partTargetTicks * 85 / 100
 	// minShortSegmentTicks is about the time that a standby's takeover takes, which its newest segment must make up for.
 	minShortSegmentTicks = media.ConvertToTicks(1900 * time.Millisecond)
-	// longGOPMemoryTicks is for how long a GOP that exceeded a segment turns parts off.
+	// longGOPMemoryTicks is for how long a GOP that exceeded a segment, or an open one, keeps parts from starting.
 	longGOPMemoryTicks = media.ConvertToTicks(time.Minute)
 )
 
@@ -41,7 +44,7 @@ type gopStatistics struct {
 	ticks, frameCount int64
 	completeCount     int
 	longestTicks      int64 // Among the GOPs that fit into a segment.
-	// distrustTicks must pass before segments get parts again.
+	// distrustTicks must pass before parts can start.
 	distrustTicks int64
 	isSparse      bool // The latest GOP had less than media.MinPartFrameRate.
 }
@@ -54,7 +57,7 @@ func (g *gopStatistics) addFrame(frame *queuedFrame) {
 		step := min(max(0, frame.DTS-g.lastDTS), repeatTicks)
 		g.ticks, g.distrustTicks = g.ticks+step, max(0, g.distrustTicks-step)
 	}
-	if g.ticks > maxSegmentTicks {
+	if g.ticks > maxSegmentTicks || frame.picture.IsRecoveryPoint && !frame.IsKeyframe {
 		g.distrustTicks = longGOPMemoryTicks
 	}
 	if g.frameCount > 0 && frame.picture.IsRandomAccess() {
@@ -80,13 +83,15 @@ func (g *gopStatistics) estimateInterval() int64 {
 // partState is the Segmenter's state for parts.
 type partState struct {
 	gops gopStatistics
-	// endDTS is the latest end of the segment to which the open frames belong, if that has parts.
-	endDTS int64
+	// isPermanent is set once all further segments have parts.
+	isPermanent bool
+	// endDTS is the latest end of the segment to which the open frames belong, if that has parts, and firstPicture its start.
+	endDTS       int64
+	firstPicture h264.Picture
 
-	// segment holds the emitted parts of an incomplete segment, and video and pictures their frames, without data.
+	// segment holds the emitted parts of an incomplete segment, and video their frames.
 	segment           Segment
-	video             []media.Sample
-	pictures          []h264.Picture
+	video             frameQueue
 	previousFrameRate float64 // Of the previous segment with parts.
 }
 
@@ -101,7 +106,7 @@ func (s *Segmenter) cutOpenFrames() {
 	}
 	open := s.getOpenFrames()
 	newest := &open[len(open)-1]
-	if open[0].role != startsSegment || !newest.IsKeyframe || !s.canStartParts() {
+	if open[0].role != startsSegment || !s.canStartParts(newest) {
 		return
 	}
 	if len(open) > 1 { // A segment without parts would end here only in retrospect, too late for the next one to have them.
@@ -110,12 +115,20 @@ func (s *Segmenter) cutOpenFrames() {
 		}
 		s.cutBefore(len(open) - 1)
 	}
-	newest.role, s.parts.endDTS = startsFirstPart, newest.DTS+maxSegmentTicks
+	s.startParts(newest)
 }
 
-func (s *Segmenter) canStartParts() bool {
+// canStartParts reports whether a segment that starts with first gets parts.
+func (s *Segmenter) canStartParts(first *queuedFrame) bool {
 	gops := &s.parts.gops
-	return s.options.OnPart != nil && gops.distrustTicks == 0 && !gops.isSparse && (s.options.NeedsParts == nil || s.options.NeedsParts())
+	return s.parts.isPermanent ||
+		s.options.OnPart != nil && first.IsKeyframe && gops.distrustTicks == 0 && !gops.isSparse && (s.options.NeedsParts == nil || s.options.NeedsParts())
+}
+
+// startParts takes the first open frame.
+func (s *Segmenter) startParts(first *queuedFrame) {
+	first.role, s.parts.endDTS, s.parts.firstPicture = startsFirstPart, first.DTS+maxSegmentTicks, first.picture
+	s.parts.isPermanent = s.output.index > 0 || s.openIndex > 0
 }
 
 // getEndLimit returns the latest DTS at which the open frames may end.
@@ -186,6 +199,8 @@ func (s *Segmenter) endsSegmentWithParts(first, newest *queuedFrame) bool {
 	// Jumps in quick succession share a discontinuity.
 	isNewJump := newest.followsJump && (first.role != startsFirstPart || !first.followsJump || elapsedTicks >= minGapTicks)
 	isDue := elapsedTicks >= minKeyframeCutTicks || elapsedTicks >= second && elapsedTicks+s.parts.gops.estimateInterval() > maxSegmentTicks
+	// A Dependent segment holds no IDR picture, and one that starts inside a GOP no recovery point.
+	isDue = isDue || !s.parts.firstPicture.IsRandomAccess() || newest.IsKeyframe && !s.parts.firstPicture.IsIDR
 	isDue = isDue || elapsedTicks >= minShortSegmentTicks && s.options.NeedsShortSegments != nil && s.options.NeedsShortSegments()
 	return isDue || isNewJump || !isSameFormat(first.parameters.format, newest.parameters.format)
 }
@@ -202,39 +217,47 @@ func (s *Segmenter) getOutputBuffer() []byte {
 func (s *Segmenter) joinPart(built Segment, c cut, video []media.Sample, pictures []h264.Picture) Segment {
 	p, role := &s.parts, s.video.frames[0].role
 	if role == startsSegment {
+		s.output.preroll.addSegment(&built, video, pictures)
 		return built
 	}
 	part := media.Part{Duration: built.Info.Duration, Size: len(built.Data) - len(p.segment.Data)}
 	joined, first := built, p.segment
 	if role == startsFirstPart {
-		first, p.video, p.pictures = built, p.video[:0], p.pictures[:0]
+		first = built
+		p.video.truncate(0)
 	} else {
 		joined.Info.VideoSize, joined.Silence = first.Info.VideoSize+built.Info.VideoSize, first.Silence+built.Silence
 	}
-	for _, frame := range video {
-		p.video = append(p.video, media.Sample{PTS: frame.PTS, DTS: frame.DTS})
+	for index, frame := range video {
+		p.video.push(queuedFrame{Sample: frame, picture: pictures[index]}, nil, frame.Data)
 	}
-	p.pictures, joined.Parts = append(p.pictures, pictures...), append(slices.Clip(p.segment.Parts), part)
-	joined.Discontinuity, joined.PrerollDuration = first.Discontinuity, 0
+	video, pictures = splitFrames(p.video.frames)
+	joined.Parts = append(slices.Clip(p.segment.Parts), part)
+	joined.Discontinuity, joined.PrerollDuration = first.Discontinuity, s.output.preroll.measurePreroll(pictures[0])
 	joined.IsOpen = c.frameCount < len(s.video.frames) && s.video.frames[c.frameCount].role == startsLaterPart
 
 	info := &joined.Info
-	described := mpegts.DescribePictures(first.Info.Format, p.pictures)
+	described := mpegts.DescribePictures(first.Info.Format, pictures)
 	info.Format, info.StartTicks, info.Duration = first.Info.Format, first.Info.StartTicks, media.SumParts(joined.Parts).Duration
-	info.FrameCount, info.Keyframes, info.Dependent, info.Recovers = described.FrameCount, described.Keyframes, false, false
+	info.FrameCount, info.Keyframes, info.Dependent, info.Recovers = described.FrameCount, described.Keyframes, described.Dependent, described.Recovers
 	if info.EndsInGOP = info.EndsInGOP && !joined.IsOpen; joined.IsOpen {
 		p.segment = joined
 		return joined
 	}
 	durationTicks := built.Info.StartTicks - first.Info.StartTicks
 	durationTicks = durationTicks&media.TimestampMask + c.endDTS - s.video.frames[0].DTS
-	// The last part takes the rounding error, so that the segment has the duration of one without parts.
-	joined.Parts[len(joined.Parts)-1].Duration += media.ConvertToDuration(durationTicks) - info.Duration
 	info.Duration = media.ConvertToDuration(durationTicks)
+	s.output.preroll.addSegment(&joined, video, pictures)
+	// The last part takes a checkpoint, and the rounding error, so that the segment has the duration of one without parts.
+	earlier := media.SumParts(p.segment.Parts)
+	joined.Parts[len(joined.Parts)-1] = media.Part{Duration: info.Duration - earlier.Duration, Size: len(joined.Data) - earlier.Size}
+	if !p.isPermanent && c.frameCount < len(s.video.frames) {
+		joined.Parts = nil
+	}
 	if p.previousFrameRate == 0 {
 		p.previousFrameRate = info.FrameRate
 	}
-	info.FrameRate = chooseFrameRate(media.EstimateFrameRate(p.video), p.previousFrameRate, durationTicks)
+	info.FrameRate = chooseFrameRate(media.EstimateFrameRate(video), p.previousFrameRate, durationTicks)
 	p.segment, p.previousFrameRate = Segment{}, info.FrameRate
 	return joined
 }

@@ -31,18 +31,20 @@ func (c *checkedSegmenter) selectPartHandler(t *testing.T) func(segmenter.Segmen
 // checkParts verifies that an open or complete segment adds one self-contained part to the previous open one.
 func (c *checkedSegmenter) checkParts(t *testing.T, segment segmenter.Segment) {
 	previous := c.open
-	if c.open = (segmenter.Segment{}); len(segment.Parts) == 0 && len(previous.Parts) == 0 {
+	if c.open = (segmenter.Segment{}); len(segment.Parts) == 0 {
+		require.True(t, len(c.segments) == 0 || len(previous.Parts) == 0, "only the first segment may lose its parts")
+		require.True(t, len(c.segments) < 2 || len(c.segments[len(c.segments)-1].Parts) == 0, "a stream keeps its parts")
 		return
 	}
 	require.Len(t, segment.Parts, len(previous.Parts)+1)
 	require.LessOrEqual(t, len(segment.Parts), media.MaxPartCount)
 	require.Equal(t, media.Part{Duration: segment.Info.Duration, Size: len(segment.Data)}, media.SumParts(segment.Parts))
 	require.Positive(t, segment.Parts[len(previous.Parts)].Duration)
-	require.False(t, segment.Info.Dependent)
 	if len(previous.Parts) > 0 {
 		require.Equal(t, previous.Parts, segment.Parts[:len(previous.Parts)])
 		require.True(t, bytes.HasPrefix(segment.Data, previous.Data), "an emitted part has changed")
-		require.Equal(t, []any{previous.Discontinuity, previous.Info.StartTicks}, []any{segment.Discontinuity, segment.Info.StartTicks})
+		require.Equal(t, []any{previous.Discontinuity, previous.Info.StartTicks, previous.Info.Dependent, previous.PrerollDuration},
+			[]any{segment.Discontinuity, segment.Info.StartTicks, segment.Info.Dependent, segment.PrerollDuration})
 	}
 	part, err := mpegts.Demux(segment.Data[len(previous.Data):])
 	require.NoError(t, err)
@@ -127,15 +129,28 @@ func (c *checkedSegmenter) listPartCounts() (counts []int) {
 	return counts
 }
 
-func TestPartsPauseForAMinuteAfterALongGOP(t *testing.T) {
+func TestPartsStartAMinuteAfterALongFirstGOP(t *testing.T) {
 	checked := newCheckedSegmenter(t)
 	require.NoError(t, checked.writeVideo(0, 600, 300))
 	require.NoError(t, checked.writeVideo(20*second, 30*72, 60))
 	require.NoError(t, checked.Flush())
 	counts := checked.listPartCounts()
 	require.True(t, checked.segments[0].Info.EndsInGOP)
-	require.Equal(t, make([]int, 19), counts[1:20])
+	require.Equal(t, make([]int, 20), counts[:20])
 	require.Equal(t, []int{8, 8}, counts[len(counts)-3:len(counts)-1])
+}
+
+func TestPartsContinueThroughALongGOP(t *testing.T) {
+	checked := newCheckedSegmenter(t)
+	require.NoError(t, checked.writeVideo(0, 30*8, 60))
+	require.NoError(t, checked.writeVideo(8*second, 30*11, 30*11))
+	require.NoError(t, checked.writeVideo(19*second, 30*8, 60))
+	require.NoError(t, checked.Flush())
+	require.Equal(t, []int{8, 8, 9, 9, 5, 8, 8}, checked.listPartCounts())
+	long := checked.segments[2:5]
+	require.Equal(t, []time.Duration{0, long[0].Info.Duration, long[0].Info.Duration + long[1].Info.Duration},
+		[]time.Duration{long[0].PrerollDuration, long[1].PrerollDuration, long[2].PrerollDuration})
+	require.True(t, long[1].Info.Dependent && long[2].Info.Dependent && !long[2].Info.EndsInGOP)
 }
 
 func TestPartsOfAStandbyFormSegmentsOfTwoSeconds(t *testing.T) {
@@ -148,13 +163,13 @@ func TestPartsOfAStandbyFormSegmentsOfTwoSeconds(t *testing.T) {
 	require.Equal(t, []int{4, 4, 4, 8, 8}, checked.listPartCounts())
 }
 
-func TestPartsEndAtALowFrameRate(t *testing.T) {
+func TestPartsDoNotStartAtALowFrameRate(t *testing.T) {
 	checked := newCheckedSegmenter(t)
 	for index := range int64(100) {
 		require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(index*second/5, index*second/5, index%10 == 0, 20)))
 	}
 	require.NoError(t, checked.Flush())
-	require.Equal(t, []int{0, 0, 0, 0}, checked.listPartCounts()[1:])
+	require.Equal(t, make([]int, 5), checked.listPartCounts())
 }
 
 func TestPartsStayWithinTheirTargetThroughDroppedFrames(t *testing.T) {

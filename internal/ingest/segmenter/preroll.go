@@ -35,12 +35,18 @@ type prerollTracker struct {
 	hasOverflowed bool
 }
 
+// measurePreroll returns the PrerollDuration of the next segment, which starts with first.
+func (p *prerollTracker) measurePreroll(first h264.Picture) time.Duration {
+	if first.IsIDR {
+		return 0
+	}
+	return p.duration
+}
+
 // addSegment sets the PrerollDuration of the segment that holds video, and adds a checkpoint if the next one needs it.
 func (p *prerollTracker) addSegment(segment *Segment, video []media.Sample, pictures []h264.Picture) {
 	duration := segment.Info.Duration
-	if !pictures[0].IsIDR {
-		segment.PrerollDuration = p.duration
-	}
+	segment.PrerollDuration = p.measurePreroll(pictures[0])
 	isRecovered := h264.IsRecovered(pictures)
 	startTime := p.endTime
 	if p.duration, p.endTime = p.duration+duration, p.endTime+duration; segment.Info.EndsInGOP && !isRecovered && p.needsCheckpoint() {

@@ -68,6 +68,8 @@ type Previous struct {
 	Audio aac.AudioConfig
 	// IsVideoOnly means that live playlists have no audio track. A broadcast without audio then adds none.
 	IsVideoOnly bool
+	// HasParts means that live playlists have parts. A broadcast that starts with parts then keeps them, whatever its first GOP.
+	HasParts bool
 }
 
 // Options configures a Segmenter.
@@ -76,7 +78,7 @@ type Options struct {
 	OnSegment func(Segment) error
 	// OnPart, if set, turns parts on. It receives the open segment after each part but the last, and must not modify its Data.
 	OnPart func(Segment)
-	// NeedsParts, if set, is asked at the start of each segment whether OnPart applies to it.
+	// NeedsParts, if set, is asked at the start of each segment whether parts should start.
 	NeedsParts func() bool
 	// NeedsShortSegments, if set, is asked at each keyframe of a segment with parts whether that should end after about 2 s.
 	NeedsShortSegments func() bool

@@ -66,7 +66,8 @@ func (d *Dispatcher) updateFeed(update job.Feed) *feed {
 	}
 	if update.IsComplete {
 		d.trialJobs.latest[update.Channel] = job.Job{
-			ID: update.GetJob(0), Source: update.Source, Info: update.Info, Output: update.Outputs[0], Deadline: update.Deadlines[len(update.Deadlines)-1],
+			ID: update.GetJob(0), Source: update.Source, Preroll: update.Preroll, Info: update.Info, Output: update.Outputs[0],
+			Deadline: update.Deadlines[len(update.Deadlines)-1],
 		}
 	}
 	return f

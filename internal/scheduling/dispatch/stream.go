@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // streamRun is one job.Stream. One goroutine sends it the source's parts, and another publishes its results.
@@ -118,6 +119,12 @@ func (d *Dispatcher) runFeeder(ctx context.Context, run *streamRun) {
 
 func (d *Dispatcher) sendParts(ctx context.Context, run *streamRun) (hasSentLast bool, err error) {
 	input := workerproto.StreamInput{ID: run.stream.ID, Lease: &run.lease}
+	for _, ref := range run.feed.latest.Load().Preroll {
+		earlier := sourcePart{SourcePart: encoder.SourcePart{Index: encoder.PrerollIndex}, location: object.Chunk{Object: ref, DataSize: ref.Size}}
+		if err := d.sendPart(ctx, run, &input, &earlier); err != nil {
+			return false, err
+		}
+	}
 	for index := 0; ; {
 		update, endIndex := run.feed.latest.Load(), int(run.endIndex.Load())
 		if update.IsComplete {
@@ -137,11 +144,7 @@ func (d *Dispatcher) sendParts(ctx context.Context, run *streamRun) (hasSentLast
 			input.IsLast = index == endIndex-1
 			run.sentEnd.Store(int64(index + 1))
 			run.session.expectResults(run.lease.Outputs, parts[index].location.DataSize)
-			err := d.readPart(ctx, &parts[index], func(part encoder.SourcePart) error {
-				input.Part = part
-				return run.session.sendMessage(&workerproto.Update{Stream: input})
-			})
-			if input.Lease = nil; err != nil || input.IsLast {
+			if err := d.sendPart(ctx, run, &input, &parts[index]); err != nil || input.IsLast {
 				return input.IsLast, err
 			}
 		}
@@ -153,6 +156,16 @@ func (d *Dispatcher) sendParts(ctx context.Context, run *streamRun) (hasSentLast
 			return false, nil
 		}
 	}
+}
+
+// sendPart sends input with part, and removes its lease.
+func (d *Dispatcher) sendPart(ctx context.Context, run *streamRun, input *workerproto.StreamInput, part *sourcePart) error {
+	message := *input
+	input.Lease = nil
+	return d.readPart(ctx, part, func(read encoder.SourcePart) error {
+		message.Part = read
+		return run.session.sendMessage(&workerproto.Update{Stream: message})
+	})
 }
 
 // expectResults lets the worker send one message with the results of a part. Its limit is far above what a PartMuxer accepts.

@@ -164,7 +164,8 @@ func (d *Dispatcher) queueStreamCheck(p *publisher) {
 	d.metrics.acceptedResults.Add(float64(p.open.Count()))
 	update, parts := run.feed.latest.Load(), (*run.opened.Load())[result.FirstIndex:][:len(result.Sizes)]
 	// A stream that was cut short may end inside a run of B-frames. One from another frame has other pictures than that segment.
-	if endIndex := result.FirstIndex + len(parts); endIndex < min(int(run.endIndex.Load()), len(update.Parts)) || endIndex < int(run.sentEnd.Load()) ||
+	// A check has no preroll from earlier segments.
+	if endIndex := result.FirstIndex + len(parts); update.Info.Dependent || endIndex < min(int(run.endIndex.Load()), len(update.Parts)) || endIndex < int(run.sentEnd.Load()) ||
 		parts[0].Frames.Start%output.FrameDivisor != 0 {
 		return
 	}

@@ -32,6 +32,9 @@ type Feed struct {
 	Info       media.SegmentInfo
 	Parts      []media.Part
 	IsComplete bool
+	// Preroll is as in Job. Decoding starts PrerollFrameCount frames before its end.
+	Preroll           []object.Ref `json:",omitempty"`
+	PrerollFrameCount int          `json:",omitempty"`
 	// Outputs holds the renditions that have a job, lowest first.
 	Outputs []media.Output
 	// IsProtected and IsBroadcastStart are as in Job.

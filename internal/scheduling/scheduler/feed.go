@@ -183,11 +183,11 @@ func (f *feed) measureUsage(renditions job.RenditionSet) (u usage) {
 // saved are assumed to be the previous segment's.
 func (f *feed) estimatePreroll(index int) float64 {
 	info := &f.Info
-	if index >= len(f.Parts) && f.previous != nil {
+	if index >= len(f.Parts) && f.previous != nil && !info.Dependent {
 		info = &f.previous.Info
 	}
 	start := float64(index) * f.getPartDuration().Seconds()
-	preroll := start
+	preroll := start + float64(f.PrerollFrameCount)/f.Info.FrameRate
 	for _, keyframe := range info.Keyframes {
 		if distance := start - (float64(keyframe)-0.5)/info.FrameRate; keyframe > 0 && distance >= 0 {
 			preroll = distance
