@@ -77,7 +77,7 @@ paths:
                 viewers: {type: integer, minimum: 0, maximum: 1000000000, description: "Among equal priorities, channels with fewer viewers are shed first."}
                 priority: {type: integer, minimum: -1000000, maximum: 1000000, description: A higher value loses each rendition later.}
                 protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition. 409 during an upgrade from 0.2.}
-                latency_mode: {type: string, enum: [standard, low, default], description: "From the next broadcast on. `default` follows the servers' setting, as a new channel does."}
+                latency_mode: {type: string, enum: [standard, low, default], description: "From the next broadcast on, but one that continues playlists with parts keeps `low`. `default` follows the servers' setting, as a new channel does."}
                 record: {type: boolean, description: "Records each broadcast. 409 without `archive.url`."}
                 playback_policy: {type: string, enum: [public, signed], description: "A signed channel's media needs a playback token."}
                 ladder: {type: string, description: "A ladder's name or `default`, from the next broadcast on. 400 if it does not exist."}

@@ -18,12 +18,12 @@ Only the chosen options were built; the others were rejected by reasoning.
 | How does a part's URL find its bytes? | The origin asks the owner. A committed part never changes, so only a negative answer needs a confirmed epoch. | A reference in the URL does not exist when the hint is listed. |
 | What starts a broadcast? | A whole segment, as before, listed with its parts. Sessions, standbys and takeovers are unchanged. | A first part would start a channel 3.5 s earlier, but players wait for 4 s of hold-back anyway, and it would evict for a stream that is then refused. |
 | A publisher fails inside a segment | The owner **seals** the open segment at its last part, before the next broadcast or the end. A publisher that returns repeats the whole segment. | Dropping it withdraws listed parts. Sealing after a timeout would disconnect a stream that only stalls. |
-| Where does a segment end? | At a keyframe, if the next one is not expected in time. An overlong GOP turns parts off for a minute. | The segmenter's rule, back to the last keyframe once 4.5 s have passed, would move listed parts. |
+| Where does a segment end? | At a keyframe, if the next one is not expected in time. An overlong GOP [is cut inside](long-gop-parts.md). | The segmenter's rule, back to the last keyframe once 4.5 s have passed, would move listed parts. |
 | How long is a part? | From 0.493 s, before a frame that ends a run of B-frames, and at most `PART-TARGET`, 0.58 s. HLS wants 85% of the target, and that range holds a frame boundary from 10 fps. | A target of 0.5 s is exceeded at 29.97 fps. |
 | How does `push` send parts? | `PUT` with `parts`, `first_part` and `open`, to any server. A server that did not save the previous request reads the segment so far. The owner compares the checksum that each request extends. | A stream would tie `push` to one server. |
 | How do workers of 0.3.1 get a chained input? | Its 16 extra bytes follow the holder's name in the capability, which they do not read. | A new layout would make them refuse the job. |
 
-Deviations from HLS: a part before a pause of the video can be under 85% of the target, and one that holds a gap inside a run of B-frames can exceed it. A playlist loses its part tags when its input does, [except for the hold-back](bugs/shaka-needs-part-hold-back.md).
+Deviations from HLS: a part before a pause of the video can be under 85% of the target, and one that holds a gap inside a run of B-frames can exceed it. A playlist loses its part tags when its publisher sends whole segments, [except for the hold-back](bugs/shaka-needs-part-hold-back.md).
 
 ## Cost
 

@@ -3,5 +3,5 @@
 - **Showed:** after one GOP of 6 s, or a reconnect in standard mode, Shaka failed every reload with error 4023.
 - **Cause:** once it has seen a part, it requires `PART-HOLD-BACK`, which the playlist had dropped.
 - **Fix:** a window that has had parts keeps the attribute, with the standard hold-back of 12 s as its value.
-- **Remains:** viewers stall once at that change, because whole segments are listed later than their buffer lasts.
+- **Remains:** viewers stall at such a change, because whole segments are listed later than their buffer lasts. Long GOPs and reconnects [no longer cause it](../long-gop-parts.md).
 - **Test:** `TestWindowKeepsAPartHoldBackAfterItsLastPart`.
