@@ -59,7 +59,7 @@ reconnect_window: 30s
 commit_interval: 100ms
 # The mode of channels that set none: standard, or low. With low, every variant has parts of 0.5 s, which bring viewers to
 # about 5 s behind the broadcaster. That costs the servers several times the CPU time per segment, and the workers some
-# capacity (journal/streams.md), so prefer it for single channels.
+# capacity (docs/sizing.md, journal/streams.md), so prefer it for single channels.
 latency_mode: standard
 # If true, master.m3u8 refers to the playlists with EXT-X-GAP tags, on which many players fail.
 master_lists_gaps: false
