@@ -93,4 +93,4 @@ The earlier measurement of the slowdown had an error of 4 points. `bench-workers
 | Bursts on half of the cores, 86 pairs | The same | +1.1% ± 1.6 |
 | Four processes, sustained; two runs | Before that change | +2.2% ± 0.7, +1.2% ± 1.1 |
 
-`SCHED_IDLE` counts only within an autogroup, so a worker that leads its session now lowers that group's weight. Bursts on all cores still miss the target of 5%; the cause was not isolated.
+`SCHED_IDLE` counts only within an autogroup, so a worker that leads its session now lowers that group's weight. Bursts on all cores still miss the target of 5%; [the cause is load balancing](bugs/bursts-wait-beside-idle-encoders.md).
