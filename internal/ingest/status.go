@@ -37,8 +37,9 @@ const (
 )
 
 var obstacleWarnings = map[job.StreamObstacle]string{
-	job.ObstacleOldWorkers:  "low latency needs most workers on release 0.4 or later, so the stream plays in standard mode",
-	job.ObstacleSlowWorkers: "low latency needs faster workers for the highest rendition, so the stream plays in standard mode; give workers more slots, or use a smaller ladder",
+	job.ObstacleOldWorkers:   "low latency needs most workers on release 0.4 or later, so the stream plays in standard mode",
+	job.ObstacleSlowWorkers:  "low latency needs faster workers for the highest rendition, so the stream plays in standard mode; give workers more slots, or use a smaller ladder",
+	job.ObstacleLowFrameRate: "low latency needs at least 10 fps in every rendition, so the stream plays in standard mode; raise frame_rate in the channel's ladder",
 }
 
 // maxUnreportedSilence is what an encoder's restart causes in a segment.

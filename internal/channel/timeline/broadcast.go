@@ -104,9 +104,15 @@ func (c *Channel) newSourceRecord(record *sourceRecord, ladder media.Ladder, now
 
 func (c *Channel) selectOutputs(record *sourceRecord, ladder media.Ladder, selectJobs SelectFunc) {
 	if outputs := c.fitLadder(ladder, &record.Info); len(outputs) > 0 {
-		selection := selectJobs(outputs, record.variants != nil)
 		earlier := c.findNewestVariants()
-		switch isContinued := earlier != nil && !c.hasEndTag(); {
+		isContinued := earlier != nil && !c.hasEndTag()
+		if !isContinued && slices.ContainsFunc(outputs, func(output media.Output) bool {
+			return output.FrameDivisor > 1 && output.GetFrameRate(record.Info.FrameRate) < media.MinPartFrameRate*0.99
+		}) {
+			record.obstacle, record.variants = job.ObstacleLowFrameRate, nil
+		}
+		selection := selectJobs(outputs, record.variants != nil)
+		switch {
 		case selection.Obstacle == job.ObstacleOldWorkers, selection.Obstacle == job.ObstacleSlowWorkers && !isContinued:
 			record.obstacle, record.variants = selection.Obstacle, nil
 		case record.variants == nil:

@@ -161,6 +161,25 @@ func TestObstacleGivesASegmentWholeJobs(t *testing.T) {
 	}
 }
 
+func TestRenditionWithALowFrameRateGivesSegmentsWholeJobs(t *testing.T) {
+	for frameRate, expected := range map[float64]job.StreamObstacle{5: job.ObstacleLowFrameRate, 10: job.NoObstacle} {
+		o := newOwnerWithPartJobs(t)
+		settings := *o.settings
+		settings.Ladder = slices.Clone(settings.Ladder)
+		settings.Ladder[0].FrameRate = frameRate
+		o.settings, o.follower.settings = &settings, &settings
+		for index := range int64(2) {
+			if index > 0 {
+				o.save(o.newPartSource("a", index, 1), 4)
+			}
+			receipt, err := o.upload(o.newPartSource("a", index, 8), 4)
+			require.NoError(t, err)
+			require.Equal(t, []any{expected, expected != job.NoObstacle}, []any{receipt.Obstacle, len(o.GetJobs(index)) > 0}, "%v fps", frameRate)
+			o.advance(media.TargetDuration)
+		}
+	}
+}
+
 func TestWindowKeepsThePartExtensionOfItsFirstSegment(t *testing.T) {
 	o := newOwnerWithPartJobs(t)
 	for index, extension := range []time.Duration{time.Second, 0} {

@@ -73,9 +73,9 @@ func (previous *recordedInput) isOutdated(b channel.InputStatus, now time.Time) 
 	a := previous.status
 	isSimilar := func(x, y float64) bool { return math.Abs(x-y) <= 0.2*max(x, y) }
 	hasDrifted := !isSimilar(float64(a.Bitrate), float64(b.Bitrate)) || !isSimilar(a.FrameRate, b.FrameRate) ||
-		!isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) || !isSimilar(a.SlowArrivalRate, b.SlowArrivalRate) || !slices.Equal(a.Warnings, b.Warnings)
+		!isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) || !isSimilar(a.SlowArrivalRate, b.SlowArrivalRate)
 	a.FrameRate = b.FrameRate
-	return a.Protocol != b.Protocol || a.Server != b.Server || a.Format != b.Format || a.LatencyMode != b.LatencyMode || len(a.Warnings) != len(b.Warnings) ||
+	return a.Protocol != b.Protocol || a.Server != b.Server || a.Format != b.Format || a.LatencyMode != b.LatencyMode || !slices.Equal(a.Warnings, b.Warnings) ||
 		a.IsKeyframeIntervalMinimum != b.IsKeyframeIntervalMinimum && !isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) ||
 		a.IsKeyframeIntervalMinimum && !b.IsKeyframeIntervalMinimum || (hasDrifted && now.Sub(previous.queuedAt) >= inputRefreshInterval)
 }

@@ -40,4 +40,7 @@ const (
 	// ObstacleSlowWorkers says that the highest rendition would miss its parts. It does not apply to a window that
 	// has renditions with parts: the longer delay would stall all viewers, and the lower renditions are in time.
 	ObstacleSlowWorkers
+	// ObstacleLowFrameRate says that a rendition omits frames down to under media.MinPartFrameRate. Its lookahead would then
+	// outlast the deadline of every rendition in its stream. It applies where ObstacleSlowWorkers does.
+	ObstacleLowFrameRate
 )

@@ -106,6 +106,14 @@ func TestAnotherWorkerResumesAtTheFirstMissingPart(t *testing.T) {
 	}
 }
 
+func TestHedgeThatStartsBehindTheSourceGetsNoHedge(t *testing.T) {
+	f := newStreamFixture(t, 6, 0.2)
+	first := f.requireStart(f.savePart(), 0b1, 0)
+	f.streamParts(first.Stream, 2)
+	actions := slices.Concat(f.advance(testPartDuration), f.savePart(), f.advance(testPartDuration), f.savePart())
+	f.requireStart(append(actions, f.advance(f.feed.Deadlines[2]+job.LowestPartGrace-TickInterval-f.time)...), 0b1, 2)
+}
+
 func TestRefusedRenditionResumesAfterThePartsThatTheOwnerHasTaken(t *testing.T) {
 	f := newStreamFixture(t, 2, 0.1, 0.2)
 	refused := f.requireStart(f.savePart(), 0b11, 0).Stream
