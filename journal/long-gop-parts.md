@@ -19,3 +19,16 @@ Playlists that have parts keep them until they end.
 
 The segmenter's preroll tracker now takes joined segments instead of parts, because the owner's limit counts segments.
 The streams of Dependent segments are not sampled for picture checks.
+
+## Results
+
+hls.js, Shaka and the watch page together, 480x270 at 30 fps with B-frames, the resident encoder, on loopback. Each row is one run.
+
+| Case | Stalls |
+| --- | --- |
+| One GOP of 6 s by RTMP, stock players on the lowest rendition | None |
+| One of 14 s by `push`, on the source | None |
+| One of 14 s by RTMP, with all workers paused for 5 s inside it, on the lowest rendition | None |
+| A takeover by RTMP after a change to `standard` | None |
+
+Not measured: whether one core decodes the preroll of 1080p60 within a part's deadline. If it does not, those parts are gaps.

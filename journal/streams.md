@@ -31,6 +31,8 @@ The planner ends a stream where its worker would miss a deadline, preferably at 
 | 2.0 | 2 s | 0.026 | 0.019 |
 | 2.4 | Standard mode | | |
 
+hls.js and Shaka that waited for a broadcast's start did not stall in two runs with an extension of 1.5 s. Their build fixed that value, and slept in the encoder for 1.2 times real time on 480p.
+
 Four real workers on one core each took the whole ladder of 1080p60 gameplay without an extension. The resident encoder missed 1 part of 720p60 in 90 s.
 The FFmpeg program missed a few in 72 s, nearly all in a broadcast's first two segments.
 

@@ -32,7 +32,13 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	defer stopReading()
 	var tasks sync.WaitGroup
 	prefetch := p.newTimelinePrefetch(uploadContext, &tasks)
-	source, err := newStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious, p.AcceptsParts)
+	needsParts := func() bool {
+		if p.options.IsTakeover { // The playlists may have parts, whose viewers would stall at a first segment without them.
+			prefetch.findPrevious()
+		}
+		return p.AcceptsParts()
+	}
+	source, err := newStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious, needsParts)
 	if err != nil {
 		return err
 	}

@@ -21,9 +21,13 @@ import (
 func startLivePush(c *Cluster, client *http.Client, duration time.Duration) (result <-chan error) {
 	broadcast, err := push.New(push.Options{Servers: c.ListURLs(), Channel: "news", StreamKey: setLatencyMode(c, channel.LatencyLow), HTTPClient: client})
 	require.NoError(c.t, err)
+	return startLiveEncoder(c, broadcast, primaryEncoder, duration)
+}
+
+func startLiveEncoder(c *Cluster, broadcast *push.Publisher, encoder testEncoder, duration time.Duration) (result <-chan error) {
 	reader, writer := io.Pipe()
 	go func() {
-		primaryEncoder.writeFrames(c.t.Context(), writer, duration)
+		encoder.writeFrames(c.t.Context(), writer, duration)
 		writer.Close()
 	}()
 	done := make(chan error, 1)
@@ -32,6 +36,22 @@ func startLivePush(c *Cluster, client *http.Client, duration time.Duration) (res
 		reader.Close()
 	})
 	return done
+}
+
+func TestPushThatTakesOverKeepsThePartsOfThePlaylists(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := setLatencyMode(c, channel.LatencyLow)
+		backupEncoder.startEncoder(c, c.Servers[0], "news", streamKey, time.Minute)
+		viewer := newPartViewer(c)
+		setLatencyMode(c, channel.LatencyStandard)
+		broadcast, err := push.New(push.Options{Servers: c.ListURLs(), Channel: "news", StreamKey: streamKey, HTTPClient: c.HTTPClient, IsTakeover: true})
+		require.NoError(t, err)
+		result := startLiveEncoder(c, broadcast, testEncoder{name: 'l', keyframeInterval: 10 * time.Second}, 16*time.Second)
+		viewer.watchFor(time.Minute)
+		require.NoError(t, <-result)
+		require.Equal(t, "bl", viewer.requireContinuity())
+	})
 }
 
 func TestPartsOfPushContinueThroughTheFailureOfItsServer(t *testing.T) {

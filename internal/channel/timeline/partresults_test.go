@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const resultPartSize = 100
@@ -386,6 +387,22 @@ func TestSourceVariantHasNoPartsWhileTheyWaitForAWholeSegment(t *testing.T) {
 	require.False(t, o.GetPartPlaylist(SourceIndex, o.windowID).HasParts())
 	o.advance(6 * time.Second)
 	require.True(t, o.GetPartPlaylist(SourceIndex, o.windowID).HasParts())
+}
+
+func TestViewersOfPartsDoNotStallAtASegmentWithWholeJobs(t *testing.T) {
+	knownbug.ExpectFailure(t, "nothing was listed within the hold-back", func(t *testing.T) {
+		o := newOwnerWithPartJobs(t)
+		o.save(o.newPartSource("a", 0, 8), 1)
+		require.NoError(t, o.offerParts(0, 0, 0, 8))
+		o.advance(minPartDelay + commitInterval)
+		o.requireVariantsAt(PartPosition{Sequence: 1})
+		o.obstacle = job.ObstacleOldWorkers
+		for partCount := 1; time.Duration(partCount-1)*testPart.Duration < PartHoldBack; partCount++ {
+			o.save(o.newPartSource("a", 1, partCount), 1)
+			o.advance(testPart.Duration)
+		}
+		require.NotEqual(t, PartPosition{Sequence: 1}, o.GetPartPlaylist(0, o.windowID).GetNextPart(), "nothing was listed within the hold-back")
+	})
 }
 
 func TestWindowKeepsAPartHoldBackAfterItsLastPart(t *testing.T) {
