@@ -39,7 +39,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	case isCurrent && source.Index < c.broadcast.nextIndex:
 		receipt, err := c.findReceipt(&source)
 		return receipt, nil, err
-	case source.MustContinue && !c.IsOffline() && hasTimestampJump(new(c.GetNewestInfo()), &source.Info):
+	case source.MustContinue && !c.IsOffline() && (hasTimestampJump(new(c.GetNewestInfo()), &source.Info) || c.overlapsNewestPart(&source.Info)):
 		return Receipt{}, nil, ErrTimelineAdvanced
 	case c.hasEndTag() && (source.NeedsPreroll || isCurrent && !source.Info.IsDecodingStart()):
 		c.refusedIndex = max(c.refusedIndex, source.Index)

@@ -76,6 +76,13 @@ func (c *Channel) needsParts() bool {
 	return !c.isEnded && c.GetPartPlaylist(SourceIndex, 0).HasParts()
 }
 
+// overlapsNewestPart reports whether next starts before the end of playlists with parts. A part that was saved
+// after its sender read that end can be shorter than maxTimestampError.
+func (c *Channel) overlapsNewestPart(next *media.SegmentInfo) bool {
+	const maxOverlapTicks = ticksPerSecond / 100
+	return c.needsParts() && !next.Opaque && media.UnwrapTimestamp(getEndTicks(new(c.GetNewestInfo()))-next.StartTicks, 0) > maxOverlapTicks
+}
+
 // findSession returns the session of source, or the one that it would open.
 func (c *Channel) findSession(source *Source) *Session {
 	if standby := c.findStandby(source.Broadcast); standby != nil {
