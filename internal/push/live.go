@@ -34,8 +34,9 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	prefetch := p.newTimelinePrefetch(uploadContext, &tasks)
 	needsParts := func() bool {
 		if p.options.IsTakeover { // The playlists may have parts, whose viewers would stall at a first segment without them.
-			prefetch.findPrevious()
+			prefetch.waitForAnswer(prefetchTimeout)
 		}
+		prefetch.waitForAnswer(firstKeyframeTimeout)
 		return p.AcceptsParts()
 	}
 	source, err := newStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious, needsParts)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -29,7 +30,11 @@ type StreamSource struct {
 // there and reading starts again, after a discontinuity. The timestamps continue those in the
 // channel's playlists, which the source asks for with ctx before its first segment.
 func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
-	return newStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.FetchTimeline(ctx) }, p.AcceptsParts)
+	findPrevious := sync.OnceValues(func() (segmenter.Previous, bool) { return p.FetchTimeline(ctx) })
+	return newStreamSource(reader, rewind, findPrevious, func() bool {
+		findPrevious() // Its answer says whether the first segment has parts.
+		return p.AcceptsParts()
+	})
 }
 
 // NewStreamSource is Publisher.NewStreamSource without a channel. findPrevious may be nil.

@@ -22,6 +22,10 @@ const maxShiftCount = 3
 // prefetchTimeout ends before the first segment of a live input is complete.
 const prefetchTimeout = media.TargetDuration / 2
 
+// firstKeyframeTimeout is how long a live input is not read, so that its first segment can have parts.
+// Without them, a low-latency broadcast appears one segment later.
+const firstKeyframeTimeout = 300 * time.Millisecond
+
 // FetchTimeline returns how the channel's playlists end. The broadcast counts as started from this call, so
 // that its first segment cannot replace a later broadcast, however long a proxy delays it.
 func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previous, exists bool) {
@@ -40,7 +44,7 @@ func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previ
 // timelinePrefetch runs FetchTimeline while the first segment is being read.
 type timelinePrefetch struct {
 	startOnce func()
-	deadline  time.Time
+	startTime time.Time
 	done      chan struct{} // The fields below, and the Publisher, may be used once it is closed.
 	previous  segmenter.Previous
 	exists    bool
@@ -49,7 +53,7 @@ type timelinePrefetch struct {
 func (p *Publisher) newTimelinePrefetch(ctx context.Context, tasks *sync.WaitGroup) *timelinePrefetch {
 	prefetch := &timelinePrefetch{done: make(chan struct{})}
 	prefetch.startOnce = sync.OnceFunc(func() {
-		prefetch.deadline = time.Now().Add(prefetchTimeout)
+		prefetch.startTime = time.Now()
 		tasks.Go(func() {
 			defer close(prefetch.done)
 			prefetch.previous, prefetch.exists = p.FetchTimeline(ctx)
@@ -58,12 +62,17 @@ func (p *Publisher) newTimelinePrefetch(ctx context.Context, tasks *sync.WaitGro
 	return prefetch
 }
 
-// findPrevious returns nothing at the deadline. publishFirst then continues the timestamps, but not the audio format of a silent input.
-func (f *timelinePrefetch) findPrevious() (segmenter.Previous, bool) {
+// waitForAnswer returns at most timeout after the start.
+func (f *timelinePrefetch) waitForAnswer(timeout time.Duration) {
 	select {
 	case <-f.done:
-	case <-time.After(time.Until(f.deadline)):
+	case <-time.After(time.Until(f.startTime.Add(timeout))):
 	}
+}
+
+// findPrevious returns nothing after prefetchTimeout. publishFirst then continues the timestamps, but not the audio format of a silent input.
+func (f *timelinePrefetch) findPrevious() (segmenter.Previous, bool) {
+	f.waitForAnswer(prefetchTimeout)
 	select {
 	case <-f.done:
 		return f.previous, f.exists

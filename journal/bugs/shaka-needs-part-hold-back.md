@@ -4,5 +4,5 @@
 - **Cause:** once it has seen a part, it requires `PART-HOLD-BACK`, which the playlist had dropped.
 - **Fix:** a window that has had parts keeps the attribute, with the standard hold-back of 12 s as its value.
 - **Remains:** viewers stall at such a change, because whole segments are listed later than their buffer lasts. Long GOPs and reconnects [no longer cause it](../long-gop-parts.md).
-  It still follows a publisher of whole segments, the first segment of a `push` that reconnects without `--takeover`, and a majority of 0.3 workers (`TestViewersOfPartsDoNotStallAtASegmentWithWholeJobs`, expected to fail).
+  It still follows a publisher of whole segments, and a majority of 0.3 workers (`TestViewersOfPartsDoNotStallAtASegmentWithWholeJobs`, expected to fail).
 - **Test:** `TestWindowKeepsAPartHoldBackAfterItsLastPart`.

@@ -67,7 +67,7 @@ func TestPartsOfPushContinueThroughTheFailureOfItsServer(t *testing.T) {
 				viewer.watchFor(time.Minute)
 				require.NoError(t, <-result)
 				require.Equal(t, "p", viewer.requireContinuity())
-				require.GreaterOrEqual(t, len(viewer.names), 7*8)
+				require.GreaterOrEqual(t, len(viewer.names), 8*8, "the first segment has parts too")
 			})
 		})
 	}
