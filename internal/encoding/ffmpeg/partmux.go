@@ -103,6 +103,7 @@ func (j *partJoiner) applyTimestamps(description encoder.PartDescription, video 
 			return fmt.Errorf("frame %d has PTS %d, expected %d to %d and none below an earlier frame's DTS", index, frame.PTS, minPTS, maxPTS)
 		}
 	}
+	video[0].DTS = min(video[0].DTS, j.source.stream.Video[0].DTS) // Shaka aligns the first DTS of each part with the playlist.
 	h264.LimitDTSSteps(video)
 	return nil
 }

@@ -107,7 +107,13 @@ func TestPartsHaveTheSourcesPicturesTimestampsAndAudio(t *testing.T) {
 				for index, rank := range h264.RankByPTS(stream.Video) {
 					expectedNumbers = append(expectedNumbers, (frames.Start+index)*output.FrameDivisor%25)
 					require.Equal(t, presented[(frames.Start+rank)*output.FrameDivisor].PTS, stream.Video[index].PTS)
-					require.Equal(t, source.Video[(frames.Start+index)*output.FrameDivisor].DTS, stream.Video[index].DTS)
+					sourceIndex := (frames.Start + index) * output.FrameDivisor
+					for _, part := range p.parts[firstIndex:] { // A part starts at the DTS of the source's.
+						if selected := output.SelectFrames(part.Frames); selected.Count() > 0 && selected.Start == frames.Start+index {
+							sourceIndex = part.Frames.Start
+						}
+					}
+					require.Equal(t, source.Video[sourceIndex].DTS, stream.Video[index].DTS)
 				}
 				require.Equal(t, expectedNumbers, decodeFrameNumbers(t, published))
 			}
