@@ -37,7 +37,29 @@ Three servers on 15 cores of an idle 32-core AMD EPYC VM, and the tool on the ot
 - The 11 violations followed the graceful restart, and are [fixed](bugs/handover-restarts-part-deadlines.md). The two stalls came 4 s after the wipe.
 - Standard channels cost 3% more than at 7bf5519, in one pair. Their workers now also send thumbnails.
 
-After that fix, full counts were not run again. On four cores, 150 channels with 30 in low latency passed a kill, a pause, a wipe and a restart, in one run.
+After that fix, the same `server-faults` ran alternately with and without low latency, on 717936f0 and its parent. **Four of the six runs failed.** Their VM waited long for its host; the failures were not traced further.
+
+| Seed | Low latency | vCPU wait, s | Violations, all of lateness | Stalls | `capacity_share` | Slowest source, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 91 | 0 | 175 | 0 | None | 0.875 | 3.9 |
+| | 300 | 88 | **8,739**, from the restart | From the wipe | 0.862 | 6.2 |
+| 92 | 0 | 43 | 0 | None | 0.982 | 3.0 |
+| | 300 | 104 | **8,365**, from the restart; invalid | From the wipe | 0.890 | 9.2 |
+| 93 | 0 | 35 | **2,511**, from the wipe; invalid | From the wipe | 0.890 | 10.3 |
+| | 300 | 31 | 0 | From the wipe | 0.890 | 4.3 |
+
+To see whether the [rules for busy servers](full-links.md) caused that, runs of 70 s with only the wipe and the restart alternated with and without them, on eda24a4a and its parent, with 300 channels in low latency.
+
+| Seed | The rules | vCPU wait, s | Violations | Stalls | `capacity_share` | Slowest source, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 91 | Off | 78 | **3,911**, from the restart | Many | 0.739 | 4.8 |
+| | On | 7 | 0 | **0.5 s of sampled viewers** | 0.999 | 1.1 |
+| 92 | Off | 11 | 0 | None | 1.000 | 1.1 |
+| | On | 3 | 0 | None | 1.000 | 1.1 |
+| 93 | Off | 3 | 0 | None | 0.997 | 1.0 |
+| | On | 7 | 0 | None | 0.995 | 1.1 |
+
+So the outcome follows the wait, with and without the rules: two survivors that lose CPU time miss and list late instead of shedding. The graceful restart is the worst case.
 
 A profile of 100 low-latency channels is flat. The observer's 80 requests per segment and their calls to the owner take about 60%, etcd 13%, the streams 7%, rendering 2.5% and the scheduler 1%.
 So the estimate for admission is 20 ms per segment, on the low side like the others, and a shard counts such a channel five times. Shedding learns the streams' cost from the slots that they use or strand.
