@@ -11,7 +11,7 @@ import (
 )
 
 // release is also read by the Makefile.
-const release = "0.3.1"
+const release = "0.4.0"
 
 // version is set by the Makefile, to the same value as in the package.
 var version string
