@@ -57,6 +57,8 @@ func dialPOST(t testing.TB, server *testServer) streamClient {
 func connectSRT(address, streamID string) (gosrt.Conn, error) {
 	config := gosrt.DefaultConfig()
 	config.StreamId, config.Latency = streamID, time.Second // Time for retransmissions on a busy machine.
+	// A pause of the machine must not make the caller disconnect or discard packets.
+	config.ConnectionTimeout, config.PeerIdleTimeout, config.SendDropDelay = waitTimeout, waitTimeout, waitTimeout
 	return gosrt.Dial("srt", address, config)
 }
 

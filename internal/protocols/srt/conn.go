@@ -18,7 +18,7 @@ import (
 )
 
 // queueLength packets are 28 s of a 6 Mbit/s stream. SRT has no flow control in live mode, and gosrt
-// discards acknowledged packets once 1,024 are unread, which is less than a failover lasts.
+// discards acknowledged packets while its read queue is full, and all unread ones when it closes.
 const queueLength = 16 << 10
 
 // Conn is the transport stream of one caller. Its reader must close it if the caller sends only control packets.
@@ -39,6 +39,7 @@ type Conn struct {
 
 func newConn(inner gosrt.Conn, hook *shutdownHook, onCleanEnd func()) *Conn {
 	c := &Conn{conn: inner, hook: hook, onCleanEnd: onCleanEnd, queue: make(chan packet.Packet, queueLength)}
+	enlargeReadQueue(inner)
 	c.receiveContext, c.stopReceiving = context.WithCancelCause(context.Background())
 	hook.conns.Store(inner.SocketId(), c)
 	go func() {

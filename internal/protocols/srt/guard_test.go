@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/datarhei/gosrt/congestion"
 	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 )
@@ -195,4 +196,19 @@ func TestCleanEndDoesNotWaitForTheLatency(t *testing.T) {
 	received, err := io.ReadAll(conn)
 	require.NoError(t, err)
 	require.Equal(t, expected, received)
+}
+
+// After a pause of the server, the latency of many packets ends in the same tick of gosrt.
+func TestPacketsThatAreDueTogetherAreAllRead(t *testing.T) {
+	t.Parallel()
+	caller := newRawCaller(t)
+	caller.conclude(time.Minute)
+	conn := <-caller.accepted
+	defer conn.Close()
+	const packetCount = 20_000
+	caller.sendPackets(conn, packetCount) // All have the timestamp 0.
+	(*getField[congestion.Receiver](conn.conn, "recv")).Tick(uint64(time.Hour.Microseconds()))
+	defer time.AfterFunc(20*time.Second, func() { conn.Close() }).Stop()
+	count, err := io.ReadFull(conn, make([]byte, 4*packetCount))
+	require.NoError(t, err, "%d of %d packets were read", count/4, packetCount)
 }

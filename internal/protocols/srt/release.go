@@ -4,10 +4,30 @@ import (
 	"cmp"
 	"context"
 	"reflect"
+	"sync"
 	"time"
 
+	gosrt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/congestion"
+	"github.com/datarhei/gosrt/packet"
 )
+
+// enlargeReadQueue gives gosrt's read queue the capacity of its receive buffer. It must precede the first read.
+//
+// gosrt moves all packets that are due to that queue at once, and discards those that do not fit, although it has
+// acknowledged them. The fixed capacity of 1,024 overflows after a pause of the server: 1 s at 11 Mbit/s.
+// TestPacketsThatAreDueTogetherAreAllRead fails if a new version lacks the fields.
+func enlargeReadQueue(conn gosrt.Conn) {
+	// gosrt writes to the queue only under its receiver's lock.
+	lock := getField[sync.RWMutex](*getField[congestion.Receiver](conn, "recv"), "lock")
+	lock.Lock()
+	defer lock.Unlock()
+	readQueue, enlarged := getField[chan packet.Packet](conn, "readQueue"), make(chan packet.Packet, maxHeldPackets)
+	for len(*readQueue) > 0 {
+		enlarged <- <-*readQueue
+	}
+	*readQueue = enlarged
+}
 
 // ReleasePackets passes the packets that have arrived to Read, without waiting for their latency or for
 // retransmissions. It is for a connection that is about to close, at which gosrt discards what it holds.
