@@ -4,7 +4,6 @@ Each entry records one design decision: the problem, the options with their numb
 Entries describe the code at the time of writing. [The manual](../README.md#documentation) describes it today.
 
 Each file in `bugs/` records one bug: who found it, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists the open ones.
-[unmerged](unmerged.md) holds the notes on work after release 0.3.0 that was not merged.
 
 ## Ingest
 
@@ -136,4 +135,5 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [design-review-edges](design-review-edges.md): commands, ingest, tools and tests
 - [design-review-second-release](design-review-second-release.md): the changes after release 0.1.0
 - [baseline](baseline.md): the first complete version, commit 5ad7c24
+- [discarded-branch](discarded-branch.md): work after release 0.3.0 that was not merged, and what became of it
 - [release-runs](release-runs.md): measurements of each release

@@ -87,3 +87,44 @@ Separate 8 vCPU VMs; trials of 68 s, of which 40 s are measured. [The summary](.
 - **Fixed on the way.** Locked threads in the synthetic encoder left 8% idle (0.913, then 0.973). After losses, real video collapsed to the lowest rendition alone, of which 25% was published.
 - **Failed.** Huge pages and allocator settings for FFmpeg gained nothing. Two pipelined calls per thread of the synthetic encoder left the idle share at 2.8%:
   0.986, 0.992, 0.940 on 24 cores, which follows the calibration's error, and 0.901, 0.898 with losses. It was not kept.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### The overhead of an attempt
+
+Half a ladder takes about 3.2 core-seconds.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| No OpenBLAS threads, which Debian's FFmpeg loads if that library is installed, and which spin at each start | 0.07 to 0.2 s | Yes |
+| One Go processor in the worker | Its share from 1.8 to 1.0% on three cores, but only from 2.1 to 1.7% on eight | Yes |
+| Preloading the 25 libraries that define most symbols | 0.045 s | No: 3,000 symbols then come from another library |
+| Huge pages for the heap; none at all; no `mmap` | Within 1% on 12 VMs | No |
+| Synthetic: a process per thread, which never sleeps | Idle stayed at 2.8% | Yes, for the next row |
+| Synthetic: idle priority only for the computing thread | Idle 1.0%; the scheduler changed at the same time | Yes |
+
+Linking (0.1 s) and the kernel (0.15 s) remain, and limit a saturated pool to about 0.91 of a long-running FFmpeg. A resident FFmpeg would need padding frames to flush x264, and was not built then; [release 0.4.0 has one](resident-encoder.md).
+
+The calibration took two minutes, so it ran only around a whole search. The standalone encoders now stay suspended, and run for 4 s each around every trial. They no longer pay for their start, which makes the comparison stricter.
+
+### The runs on its final build
+
+About 1,400 vCPUs ran tests at the time. 96 cores carried 53 standalone channels, against 65 an hour before, and the VMs' own and stolen time was 5% instead of 2%.
+
+| Run | Results |
+| --- | --- |
+| Full effort, 96 cores | 43, 44 channels: 1.44, 1.46 times the reference; 0.806, 0.822 of our own settings. The third search was lost with its machines. |
+| The same on an earlier build, quieter VMs | 59 channels twice: 0.910 with 98.98% on time, which fails, and 0.891 with 99.2% |
+| Economy, 48 cores | 36, 35 channels: 2.06, 2.11 times; 0.858, 0.875. The third search was lost too. |
+| Synthetic, 24 cores | 0.978, 0.999, 0.978 |
+| Synthetic, 96 cores with losses | **Invalid:** 0.78 and 20 violations. The three servers' one disk of 32 GiB was full after 97 s. |
+| Synthetic, 256 cores | **Invalid:** 0.25 and 43 violations, from about 54 s. The same disk would have been full by then; the logs were lost. |
+| Synthetic with losses, earlier code | 64 cores, 148 s: 0.934. 48 cores, 88 s, before the changes to the encoder and the cut line: 0.883 |
+| FFmpeg, 96 cores with losses | 0.763, 0.768, 0.793, with 2, 5, 5 of about 1,380 segments of 160p30 missed. On the earlier build: 0.817, and none |
+| Throttled, keyframes every 2 s; 4 s | 80, 77, 73%; 40, 0, 53%, at 3.1 standalone channels. At 4.5, on earlier code: 100%; 83% |
+
+- **Full effort is worse than on b4dbf38.** A half ladder took about 4 s, and 2 to 5% went to discarded attempts and repeated decoding, against 0.1% an hour before. The slower VMs may explain that; the commits in between were not ruled out.
+- **The trials with losses are longer than before**, 148 s instead of 68 s, so the transients weigh less. Simulated, the synthetic one has 0.90 in 88 s. With FFmpeg, 17% of the hosts get busy instead of 25%, which would leave about as many cores as 160p30 alone needs.
+- **The throttled run with 0%** left 36% of the cores idle while it missed 160p30. It was not traced, and is unexplained.

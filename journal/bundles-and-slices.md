@@ -118,3 +118,39 @@ A worker's speed, progress and slots are claims, which the server checks with it
   That lasts 2 s, and four times longer with each repetition.
 
 A worker that overstates its slots can still make a few jobs of each connection late.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Cores too slow for half a ladder
+
+FFmpeg on 16 workers of 0.4 cores with two channels had 40% of 720p60 on time with keyframes every 2 s, and 3% with 4 s. On faster VMs, and without the spinning of
+OpenBLAS ([borrowed capacity](borrowed-capacity.md#the-overhead-of-an-attempt)), the same scheduler had 97% and 27%: the pool is near its limit, and the VM's speed decides. A trace of every attempt showed why the rest failed.
+
+- **The controller saw no waste.** Efficiency left out each attempt of a segment that had been hedged, which was all of them, so it read 1.00 instead of 0.55 and nothing switched to economy settings.
+  An attempt is now classified when it starts. With FFmpeg's start counted as progress, that gave 77% with 4 s.
+- **The slice farthest from its keyframe went last**, although it takes longest.
+- **A rendition that was left out of a bundle ran alone later**, with its own decode and ahead of fresh segments.
+
+The simulator was given FFmpeg's measured costs, economy settings and 7% of noise. Means of 12 to 40 seeds, as `capacity_share`, for the pool above and one ten times as large:
+
+| Change, from the state before it | 2 s | 4 s | 4 s, 160 workers |
+| --- | --- | --- | --- |
+| The right efficiency | 0.85 | 0.51 | 0.69 |
+| The end of a run first | 0.92 | 0.63 | 0.67 |
+| No second decode while few slots are free | 0.90 | 0.68 | 0.75 |
+| A margin of three standard deviations, where efficiency is under 0.85 | 0.97 | 0.75 | 0.89 |
+
+The margin in all pools cost 48 cores at a load of 0.93 up to a point. Without gain, and not kept: less reserve for the lowest rendition (0.68 for 2 s), no charge for delay under a backlog,
+a plan that counts the efficiency, a later limit for urgent jobs, charging long attempts to the capacity, and ignoring one late attempt of a host whose others are on pace.
+The plan's charge for a late segment's repeated decoding no longer changed any scenario, and was removed. Its exception for an overloaded lowest rendition stays: 8% of it is missed at a load of 1.08, and 27% without.
+Frames before a slice that nothing refers to were already left out. Skipping the loop filter for 160p30 alone saved 9% of its CPU time and lost 0.3 dB.
+
+**The lowest rendition on 96 cores** that lose two thirds and then slow down, simulated: 0.84% missed. A host that reported its slowness lost half of its slots as if it had lied (0.37% without that).
+The plan ignored the segments yet to come (0.38% with 1.5 times the lowest rendition's work, and 1.5 points more misses above it). Both: 0.31%.
+
+**One small channel** missed deadlines beside idle workers, because a slice's start was priced like that of 1080p: as much as that whole ladder. With four modelled encoders, 126 to 705 of 2,340 jobs were late,
+and 0 to 7 with a price that follows the picture size. Repricing the workers' speeds and a better noise estimate added nothing.
+Those workers gain nothing from economy settings, and the first bundle that counted on them lost its lowest rendition in five runs of five. The first ones are now sized as at full effort:
+one run of three, at a cost of under a point in the first minute of a mass loss.

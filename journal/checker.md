@@ -32,3 +32,18 @@ only blocking and failed requests now count as held. With that change all 20 see
 of 3,000 channels, 20 segments and three renditions, with each playlist read every 4 s. It took
 2.9, 3.3 and 3.2 µs per event, settling and garbage collection included (one core of a 32 vCPU AMD
 EPYC VM, shared with other load). That is about 300,000 events per second per core, so it was not optimized.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Refused results that were listed
+
+A collapsed run at ten times the peak had 378 `object_wrong`: a listed result whose only known uploads were answered with 202 or 410.
+
+My first guess was a former owner's refusal. 19 runs in virtual time with up to six faults at once had no such case, nor had four real runs on starved servers.
+
+The checker was wrong. A worker whose session ends sends its slice again, and rightly gets 410 once the job is complete. The 201 went to another worker, whose events pass
+through the coordinator, and the checker judged 30 s after the segment's first event, whether they had come or not. With that exchange slowed from 0.25 s to 25 s, a healthy
+cluster of 1,000 channels gave 951 such violations and no other. The rule now waits for the end of the run, and the same experiment gave none, though on newer servers.
+The collapsed run's history is gone, so it is an inference that its saturated load machines delayed the exchange that long.

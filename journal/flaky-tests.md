@@ -55,6 +55,21 @@ Tests of real time limits fail on a machine that stops for long enough.
 - The edge tests failed 15 of 24 runs on 2 cores that also ran four Go test binaries, and none of 24 on 2 cores of their own. CI runs them alone.
 - `TestAcknowledgedPacketsReachALateReader` failed once in about 940 runs with stalls. The cause is unknown.
 
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+`make test` ran 20 times in a row on 2 cores of a machine with a load average of 10 to 77, each time on the latest commit, from abf0b7b on. A run took 375 to 438 s. Six failed:
+
+| Runs | Test | Cause | Change |
+| --- | --- | --- | --- |
+| 1 | `TestNoResponseIsOlderThanAnEarlierOne` | Another socket took nginx's port after the probe. | The port stays bound. |
+| 5 to 8 | `TestLogOfVersion1YieldsTheSamePlaylists` | Not flaky: an intended change of `BANDWIDTH`. | The expected value |
+| 20 | `TestWorkerBehindForwardProxy` | HAProxy had every server down for half a second. | None |
+
+`TestJobsOfOneSegmentShareOneFetchAndEncode` failed 4 of 30 runs by itself. A plan without any supply deferred all but the lowest rendition, so the first worker to return decoded twice.
+Such a plan now defers nothing, and 200 runs passed. On five VMs with 2 vCPUs, one run each passed on its final build.
+
 ## Whole servers in virtual time
 
 Three of 20 runs of `test/virtual` had failed at 5d09251, and no log was kept. A seed does not fix channel IDs or the order of goroutines.

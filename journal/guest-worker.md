@@ -94,3 +94,38 @@ The earlier measurement of the slowdown had an error of 4 points. `bench-workers
 | Four processes, sustained; two runs | Before that change | +2.2% ± 0.7, +1.2% ± 1.1 |
 
 `SCHED_IDLE` counts only within an autogroup, so a worker that leads its session now lowers that group's weight. Bursts on all cores still miss the target of 5%; [the cause is load balancing](bugs/bursts-wait-beside-idle-encoders.md).
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Bursts on all cores
+
+A small C program started eight `xz` processes beside eight FFmpeg processes on an 8 vCPU VM (Linux 7.3), alternating the variants 24 to 69 times. The job alone took 0.2 to 0.3 s.
+
+| The encoders | Change of the job's time, per VM |
+| --- | --- |
+| `SCHED_IDLE` in a session of the lowest weight | +8, +11, +12, +17, +22% |
+| The same, each pinned to a CPU; only seven of them | +7, +10%; +6, +9% |
+| In a cgroup with `cpu.idle` | +8% |
+| With a time slice of 0.1, 10 and 100 ms | +11, +11, +8% |
+| `SCHED_BATCH` at nice 19 instead | +43 to +82% |
+| Stopped while others have eight runnable threads, polled every 2, 5 and 10 ms | +2, 0%; +2, +3%; +2, +3% |
+
+The job's CPU time grew by only 1 to 3%, so it waited: about 30 ms per burst. Our reading is that a CPU which runs an idle task does not pull work as a really idle one does.
+No scheduling attribute helps, so the worker polls `/proc/loadavg` every 10 ms and sends SIGSTOP. It does so only when the encoders would get no time anyway, so no capacity is lost.
+The count is machine-wide, so a worker with an affinity or a quota does not use it.
+
+### A session without `setsid`
+
+The worker cannot leave its session: Ctrl-C and a supervisor's signal to its process group would miss it. Executing itself again in a new session would make SIGSTOP pause the wrong process.
+A session per FFmpeg would add up their weights, and unprivileged processes may lower only ten sessions a second.
+So one auxiliary process leads a session and starts the encoders with `CLONE_PARENT`: they inherit its session, and remain the worker's children. Heartbeats keep their normal weight.
+
+### Threads that only look runnable
+
+Beside four busy loops on 8 vCPUs, workers lent three slots instead of four, for good. The count of runnable threads was too high, probably from sleeping threads that the kernel dequeues late.
+That count matters only where idle priority does not reach the whole machine. With that process's session it does in the root cgroup, and under the shipped systemd slice, so the worker now checks for those.
+
+On its final build, with the VMs' machines busy, bursts on all cores took +4.2, +2.5 and +0.2% (± 2), and +0.7% ± 1.0 on quieter ones. Bursts on half of the cores, which suspend nothing,
+took +22, +8 and +15% (± 1 to 3), against +1.1% on b4dbf38. Whether the machines or the code cause that was not separated. A lower threshold for the suspension is the next thing to try; it would cost capacity.

@@ -84,3 +84,49 @@ In the two worst cases the shards had moved within 1 s, and all late listings we
 and it kept the server because other responses still trickled in. The next thing to try is to reset the viewers' connections, which also discards the queued responses.
 
 A peer that answers no probe in time is accused also beside a link that is not clean. With a wait of 2 s for that, 4 of 28 runs of its test had a 160p30 gap. With 1 s none of 60 had, and the simulated busy links still drained no server.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Resetting the viewers
+
+With a link of 20 Mbit/s, the clients' histories showed that the sources had been acknowledged within 1.3 to 2.5 s, and only their listing was seen later.
+A slow server now closes its viewers' connections with `SO_LINGER` 0, so the kernel drops what they have yet to send. Four faults per build, on the same machines, one run each:
+
+| Link of 20 Mbit/s | Slowest source of each fault, s | Appends at most, s | 720p60 entries missed at most |
+| --- | --- | --- | --- |
+| Refusing viewers | 2.7, 3.3, 2.4, 3.7 | 7.7 | 46 |
+| Resetting them | 1.9, 1.6, 1.5, 1.8 | 5.9 | 3 |
+
+That run's faults were declared about a second late, so one source of 2.2 s in the first fault was counted before it.
+The first version reset every connection that had ever carried a viewer. A load balancer reuses connections, and an independent check lost three of three HTTP broadcasts that way. A connection with another request in progress is now spared.
+
+### A leader's slow disk
+
+The leader used to hand over its role itself, after three slow probes of its disk. That transfer waits for the same disk, several times.
+
+| 30 operations a second | Slowest source of each fault, s |
+| --- | --- |
+| Three probes, 0.5 s apart, then a transfer | 2.6, 2.0 |
+| Slow probes for 0.5 s in a row, then a transfer | 2.4, 2.3: no gain |
+| **A probe counts while it is still waiting, and a follower campaigns** | Eight faults: 1.1 to 2.5, median 1.6 |
+
+So there is now one way to replace a slow leader.
+
+### A shortcut that stays
+
+A server that hears no peer gives up its quorum after 0.5 s. Blaming itself covers that case too, half a second later, so I tried to remove the rule.
+In virtual time (40 channels, four kinds of partition, four runs each) the slowest source stayed at 1.1 s, but appends were over 5.05 s apart in eight runs instead of four.
+
+### Five clusters at peak
+
+The final build, five clusters side by side. The 22nd fault, a power loss of the leader with resets, came after the load had ended, so there were 105.
+Two clusters were invalid, with 11% and up to 35% of steal. They had 1 and 166 `result_delayed`, and 1 and 10 gaps in 160p30 on healthy owners. The violations that the reports list, and the source of 4.5 s, came before the first fault.
+A valid cluster's slowest source without a fault, 2.2 s, is from that period too. From the first fault on, all five stayed within 2.8 s per source and 6.8 s between appends, and no viewer stalled.
+
+One valid cluster had a 160p30 gap on a healthy owner. It is probably from the silent power loss of the leader with the source of 2.7 s: during the takeover a second, healthy server missed its probes and was drained.
+That also happened once after a slow disk. I suspect the two processors that a server now keeps at 1.3 busy cores, but did not test it.
+
+Two earlier runs of one cluster had no violation, stall or such gap: 22 faults within 2.1 s, and six slow links and disks within 2.9 s.
+In the latter, a leader took 5.5 s to find itself slow. I inferred that two accusations never arrived together, so one now suffices for a server whose own links are bad.

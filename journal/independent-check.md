@@ -279,6 +279,50 @@ The economy check ignored that the status counts channels one report later, and 
 
 The reported failure of `TestAPINativePlayer` did not recur in eleven runs. The audit checks the extension only as an upper limit, and no slow, lossy or full disk or link on separate machines.
 
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+Another model, which had written none of the product, read the changes from abf0b7b to the final build and their tests. It changed no rule, and added these cases.
+
+| Behaviour | Case |
+| --- | --- |
+| Shards move by load, with no gap and no late listing | The fault `uneven-load` adds 40 channels to one server's shards, and requires that some shards leave it. |
+| Striped second copies, batched requests, large bodies | `-audit.servers`, and twelve channels with segments of up to 3 MB in `-audit.full-size` |
+| A slow server keeps its publishers | `TestAPIStreamsSurviveSlowLinksOfTheirServer` |
+| A stream without audio gets silence of the same length, and `CODECS` says so | Both stream tests |
+
+The third found **a bug**: a slow server reset an HTTP publisher whose connection had served a viewer, as behind a proxy. It was fixed.
+A modified FLV file showed that two frames in one RTMP message turned all of a channel's renditions into gaps; they were then separated.
+
+Each run was made once, with TLS, and **none had a violation**. "One" is an idle VM of 8 vCPUs. "Separate" is four servers of 3 vCPUs, with the clients and the workers on two more VMs.
+Its twelve faults are real power losses (of a member, a client of etcd, a partitioned server that returns empty, most workers, and all servers with one disk emptied), two pauses, three partitions, a slow disk and a link of 20 Mbit/s.
+
+| Build, in order | Machines | Run | Seed | Sources | Slowest source through one failure |
+| --- | --- | --- | --- | --- | --- |
+| 1 | One | 22 faults, and all other tests | 701 | 15,741 | 1.6 s |
+| 2 | One | Five servers, full size, ten faults | 702 | 6,886 | 1.3 s |
+| 3 | Separate | Full size, twelve faults | 703 | 10,830 | 1.4 s |
+| 4 | One | 23 faults, and all other tests | 705 | 16,257 | 1.9 s |
+| 4 | One | 34 busy channels, nine faults of the delegate | 706 | 14,012 | 1.9 s |
+| Final | One | 23 faults, and all other tests | 707 | 16,491 | 1.5 s |
+| Final | One | Four pauses of 35 s and four restarts beside a dead member, aimed at the delegate | 708 | 8,422 | 1.3 s |
+| Final | Shared | The same, with random targets | 705 | 8,371 | 1.3 s |
+| Just after it | Shared, 32 vCPUs | `make audit`: 23 faults on four clusters, and all other tests | 710 | 15,925 | 2.2 s |
+
+**The run on separate machines was not repeated on the last two builds**, for lack of machine time. The later power losses below include the last change to the store.
+
+With the synthetic encoder, only the loss of the quorum left 160p30 gaps. `make test-upgrade` passed. The sixth check's source of 8.5 s did not recur.
+
+**The power loss can fail the audit.** These VMs keep `O_DIRECT` writes without a sync, so two builds used buffered writes. With `fdatasync`, two power losses of all servers lost nothing.
+Without it, one gave 9,176 violations of `durable`.
+
+Two effects broke no rule, and are not explained:
+
+- With seed 705 on build 4, a pause of 35 s shed all but 160p30 from 113 segments, although the pool had room. Nine such pauses on the final build shed nothing.
+- `TestVideo` does not forbid 160p30 gaps. On idle machines it had none in 93 segments on build 1, two on build 4, and four and one on the final build. The four were one in each channel, after the delegate's crash.
+  Side by side at a load average of 60 to 100, four runs of each had 5 gaps on the final build and 9 on abf0b7b. So a regression is neither shown nor excluded.
+
 ## Rules that were changed
 
 Three rules were changed after they had failed.

@@ -81,3 +81,47 @@ The cost is that a video-only stream declares audio. Numbered segments without a
 - `recovery_frame_cnt` counts reference frames, not frames. With intra refresh and B-frames the decoder withheld a job's first picture.
   Only a test that decodes each segment from its preroll alone showed it; the comparison of renditions had passed.
 - A PES packet that starts two bytes into a start code does not own that frame's timestamps.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Peak skew instead of mean skew
+
+Release 0.3.0 compared one frame's skew with the mean. Audio in groups of 0.4 s makes single samples differ by that much, so small jumps hid.
+The *peak* skew of a second is exact to one frame. Each step now proposes the correction that undoes it, and the next peak decides.
+
+| Out of sync, of 1,000 new seeds | Mean | Peak |
+| --- | --- | --- |
+| Constant rate: no fault, dropped or delayed frames, jumps from 1.5 s | 0 | 0 |
+| Constant rate, a jump from 0.3 s in audio; video; both | 78; 33; 2 | 0; 0; 0 |
+| Repeated jumps or losses, a later loss, a new latency, drift that steps back | | 0 |
+| Still periods: no fault; audio dropped; both dropped | 0; 0; 5 | 0; 0; 0 |
+| Still periods, a jump from 1.5 s in audio; video; both | 159; 414; 28 | 0; 16; 0 |
+| Still periods, a jump from 0.3 s in audio; video; both | | 14; 22; 0 |
+
+These are runs of `TestRandomPublishersStayInSync`. A lone jump in a stream with still periods may leave 0.2 s;
+every other case must be exact. A stream needs one second of evenly spaced frames before the jump, or there is no skew to compare with.
+
+- A reference that follows the recent skew would take a drifting clock's own correction for a jump. The reference is the range of all earlier peaks.
+- Accepting only corrections that equal a step missed 80 of 200 small video jumps in still periods. A skew more than 0.2 s outside the range is now corrected after any step.
+  The price: a publisher whose latency changes that much just when it loses frames is shifted until the latency returns.
+- Numbered segments have no order of arrival. Refusing a forward step when both tracks hold equally much media also refused 4 of 100 valid segments with losses in both, so only backward steps are refused.
+
+[The timeline model](timeline-model.md) later replaced all realigning by skew.
+
+### New inputs
+
+114 new broadcasts of the known kinds ran through real servers and FFmpeg workers, over RTMP, SRT and HTTP: 1 to 120 fps, 8 to 96 kHz, OpenH264 and GStreamer's muxers.
+Every variant was decoded and compared in pictures, flashes and beeps, pitch and captions. They found one fault, and all pass on the final build.
+
+**Renditions of a nearly empty picture were gray.** Color bars at x264's default quality need 43 kbit/s, which limited the renditions to 10 to 27 kbit/s.
+
+| Error of the four renditions of color bars, in levels | 160p30 | 360p30 | 480p30 | 720p60 |
+| --- | --- | --- | --- | --- |
+| Before | 81 | 81 | 81 | 26 |
+| A floor of 0.2 bit/s per pixel | 81 | 0.8 | 0.7 | 0.5 |
+| `qpmax=51` | 9.0 | 4.4 | 3.5 | 1.7 |
+| Both, and at least 30 kbit/s | 1.8 | 0.8 | 0.7 | 0.5 |
+
+`qpmax` for all outputs took noise to 447 kbit/s in a rendition that declares 338, so it applies only below 1 bit/s per pixel.

@@ -52,3 +52,22 @@ All runs were on one shared 32 vCPU VM. Wrong timer workers also invert their ve
 | 7 FFmpeg workers, of which three turn black, inverted and undecodable; four runs, in order | 3 of 3 | 35.1, 38.9, 34.1, 45.0 | 0 | 23 of 283 segments in the last run |
 
 The machine could not carry 5,000 workers in real time. There the servers were overloaded from the start, and only 2 and 3 of 250 workers were removed: verification needs published results.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+On separate machines the overload of the last runs disappeared: three 8-core servers and three load machines carry the full scenario, with TLS and payload scale 0.005, with no violation or missed deadline.
+
+| Run | Wrong workers removed | Slowest, s | Honest removed | Wrong results published |
+| --- | --- | --- | --- | --- |
+| 5,000 workers | 250 of 250 | 39.5 | 0 | 5,764 |
+| 7 FFmpeg workers; three turn black, inverted and undecodable | **2 of 3** | 30.2 | 0 | Not counted; 8 gaps |
+| The same, after the fix below; two runs | 3 of 3 | 31.1, 35.6 | 0 | 20 and 16 of 112 |
+| 5,000 workers, the final build, another seed | 250 of 250 | 44.8 | 0 | 5,691 |
+| 7 FFmpeg workers, the final build | 3 of 3 | 38.8 | 0 | 8 of 105; 3 gaps, not investigated |
+
+The undecodable worker's encodes failed before any upload, so no verifier saw them, and it kept taking jobs. It had already found its own sample wrong each time. It now exits then.
+
+A check took 0.38 to 0.55 core-seconds on idle VMs, and 0.93 in one run on the saturated shared one. Taking the lower of two random offsets shortens the decode, and gave 0.35 to 0.45.
+That is not kept, because a picture that freezes is still right at the start of a slice.

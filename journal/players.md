@@ -154,3 +154,59 @@ One run of `make test-players`, at a load of 10 to 50 on 32 vCPUs, failed two of
   Holding its reload needs a playlist per viewer, which no cache could share.
 - `shed-gop250`: no player stalled, but the highest rendition still missed deadlines after the restore. A repetition with mpv alone passed. The test's workers take 2.5 s per output, whatever they decode,
   while the cost model starts from FFmpeg's costs. With one channel it gets about 40 samples in the whole case, and its predictions were off by up to seven times.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### The watch page's start and delay
+
+- **The start.** A session began at its segment's first frame if it was less than 0.7 s late, and played as soon as it could. With 1080p60, one page in five was then 12.7 s behind.
+  It now loads 0.7 s ahead, and plays when the target arrives. In the next run, the largest delay was 11.3 s, of which 0.2 s is the lower target below.
+- **Joining.** The dates give the newest entry's age, unless the clock is wrong, a reconnect has made them lag, or a cache is stale. The page then assumed 2 s, which can be 4 s too little.
+  It now waits for one listing in that case: 2.0 to 5.7 s until it plays, against 1.1 s with usable dates. Assuming 4 s would start at once, but with no buffer on a rendition.
+- **Delay.** A segment lasts 4 s and its latest deadline is 6.5 s, so 10 s would stall at a missed deadline. The target is 10.9 s from the source's listing as the page sees it.
+  Ingest adds about 0.2 s, and nginx up to 0.5 s, because it polls its cache lock. With 11.1 s, one of ten joins through nginx reached 11.91 s.
+
+### Three more failures of Chromium's native player
+
+| Symptom | Cause, from `segment_stream.cc` and `hls_rendition_impl.cc` | Change |
+| --- | --- | --- |
+| "Not in DTS sequence" while the broadcaster is away | After a reload, it continues with the entry whose date is nearest to its buffer's end, if that is within 1 s. A last segment shorter than 1 s matches itself, and is appended again. | Its views have no dates, so it counts sequence numbers. Both viewers of the new test failed before, and none does now. |
+| One failed start in 20 through nginx | The cached `aligned.m3u8` was older than a fresh `start.m3u8`, so it had no further entry. Variants of different ages are fatal too. | The views are `private`, and the edge passes these requests through. That costs one origin request per such viewer every 4 to 8 s, and removed two values from three cache keys. |
+| A second stall of 0.7 s after a long reconnect | It polls every 4 s, and resumes with two segments. One late entry costs it a whole poll. | Its reload waits while a due entry is undecided. |
+
+I had first believed that the repeated segment needed a playlist per viewer. It had begun with `EXT-X-PROGRAM-DATE-TIME`, and depended on when the test killed the broadcaster.
+Letting `start.m3u8` lag by a cache's age was rejected by arithmetic: 2 s more would put the player beyond the 21 s above.
+
+### Audio that appears
+
+With a video-only stream that gains a track after a discontinuity, hls.js, video.js and the native player stopped for good. With a silent track from the start, none of 16 viewers stalls,
+also where the real audio has another sample rate. The watch page starts a session at that discontinuity, which took 0.44 s, and under 0.25 s once it no longer waited for its timer.
+
+### Dropped frames
+
+The first test of late audio joined two FFmpeg runs with an overlap of 44 ms, and Shaka and the native player lost 2 s of video there. Chromium's MPEG-TS parser takes a frame's duration from the PTS, and Media Source Extensions
+wait for a keyframe after a DTS step of more than twice that duration. An encoder with B-frames puts the gap of dropped frames into the DTS two frames late, so it follows an ordinary frame. hls.js and video.js take durations from the DTS.
+
+| Input | Without `LimitDTSSteps` | With it |
+| --- | --- | --- |
+| 3 of every 157 frames dropped | Of 60 s, Shaka stalled for 17 and 23 s, the native player for 11 and 24 s with one fatal error, and `hlsdemux2` for 2.2 s. | No stall |
+| 3 of every 23 | Not run | The native player skipped 0.47 s once, and `hlsdemux2` paused for 0.55 s once, each at a segment's end. |
+
+A gap in the last frames remains, since the next segment's first DTS defines the durations. Raising the DTS before it would hide at most the 80 ms by which they lead, and cost the renditions their B-frames.
+
+One run had a keyframe every 2.3 s, and so segments of that length. Shaka and `hlsdemux`, held to a rendition, stalled for 0.9 and 0.6 s. They count their buffer in entries.
+
+### The cost model in `shed-gop250`
+
+The highest rendition missed deadlines beside idle workers, 19 of 57 jobs in one run. A slice's start was priced as for 1080p, whatever the source's size.
+
+### The suite on the branch
+
+On 9 vCPUs, `make test-players` passed whole in both of two runs, the second on the final build. Four runs with gameplay on that build had largest delays of 11.34, 11.48, 11.61 and 11.72 s.
+In the second, the source's page paused for 0.28 s. That page needs no worker; the cause was not determined.
+
+Both `shed` cases at once, 64 viewers on those cores, failed: two Shaka players left the highest rendition for 30 s, without a stall. That is the length of Shaka's ban after dropped frames, so I infer a lack of CPU.
+
+With the slow test workers, the higher renditions still miss a broadcast's first one to three segments.

@@ -83,6 +83,76 @@ Still quadratic, and small at 72 servers: every heartbeat goes to every server, 
 A server sends about 35 MB/s plus 3.1 MB/s per channel that it owns, and owns 8 to 25. At 70% the busiest is therefore past its link. Its inputs are late, so its scheduler hedges
 (up to 22 jobs a second, against 0.5) and cuts more slices, and each attempt is another copy of the source on that link.
 
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Fewer packets, and placement by load
+
+[Placement](placement.md#the-discarded-branch) has the changes for uneven load. For the packets, I counted the segments of each socket on five servers, each with its share of ten times the peak.
+
+| Packets per second and server, both ways | Before, on 5 servers | After, on 26 |
+| --- | --- | --- |
+| Workers' control streams | 25,400 | 21,300 |
+| Viewers and observers | 12,300 | 12,500 |
+| Other servers | 13,500 | 14,200 |
+| Workers' transfers | 6,300 | 6,200 |
+| In all; about 70,000 before on 26 servers | 60,000 | 57,000 |
+
+| Change | Reason | Effect |
+| --- | --- | --- |
+| The server sends a keepalive unasked, just before every third heartbeat, which then carries TCP's acknowledgement. | A requested reply cost two packets every 500 ms. | 13.2 to 11.0 packets per worker and second. Heartbeats every 250 ms cost 8 with their acknowledgements, so **a large factor would need slower detection**. |
+| Beyond four writes in 10 ms, small requests to peers wait for the end of that window. Second copies go to one peer per 512 KiB. | The more peers, the fewer messages meet in one write. | 26 servers exchange about as many packets each as 5 did. The two were not separated. |
+| A heap above 128 MiB may grow fourfold if memory allows. | Each of thousands of goroutines must assist a collection, so the server nearly stops for 100 to 200 ms. | One collection every 14 s instead of every 2.5 s, for 0.9 GB more memory |
+| A heartbeat that changes nothing scans no other record. | The scan grew with the cube of the server count, summed over the cluster. | It was 5% of a server's CPU time at 72 servers. |
+| Three servers poll for the dashboard; the controller's status has no element per server; floors are read less often with many shards. | Each was quadratic. | By arithmetic |
+
+### Runs at ten times the peak
+
+`peak-endurance.yaml --scale 10 --payload-scale 0.001 --viewer-sample 0.0025`, with TLS and default settings; a server was stopped after 150 s. **No run was both valid and free of violations.**
+
+All new VMs first exchanged 10,000 requests a second each, beside CPU loops, for 5 s. They were ranked by steal and by the tunnel's CPU time, and the worst two or three of the 8-core ones left out.
+The peak ran beside them on three servers, of ranks 7, 15 and 23. That test predicted lasting steal only roughly.
+
+| Run | Build | Machines | Outcome |
+| --- | --- | --- | --- |
+| 7 | Early | 26 servers, Zen 5; 32 load machines of 3 cores | Stopped after 110 s, with 3,599 violations. The load machines saturated, and then spent half of their time on handshakes. |
+| 8 | Later | 26 servers; 30 load machines of 6 cores | All 640 s with **no violation or stall**, `capacity_share` 0.974, `missed_share` 0.004%, source p99 254 ms and maximum 1,505 ms. **Invalid**: a timer of one load process was 1.17 s late, against a limit of 1 s. |
+| 9 | Final | 26 servers, Zen 3; 58 load processes on 29 machines | Stopped after about 6 minutes. 52 violations, all reported in the first 65 s, while six servers were slow in turn. They lost 26% to 58% of their CPU time to steal then. |
+| 10 | Final | The same without the worst VMs: 24 servers | Stopped after 300 s, with 377 violations. Two servers missed most deadlines for a while. One had 1,451 channels and a tunnel that was 97% busy. |
+
+A stopped run writes no report, so the kinds of the violations in runs 7, 9 and 10 are unknown, and so is whether runs 9 and 10 were valid: most of their load machines had near or over 10% of steal.
+The VMs of runs 9 and 10 were of an older generation, with about twice the round trip in the test. Build and hardware changed together, so a regression is not excluded.
+
+| CPU time per segment at full load, etcd included | Ten times the peak | The peak | Ratio |
+| --- | --- | --- | --- |
+| Run 8 | 6.46 ms | 5.81 ms | 1.11 |
+| Run 9, up to 250 s | 7.21 ms | 6.58 ms | 1.10 |
+
+In run 8, etcd's database stayed at 427 MB from 240 s on, its process at 0.7 GB, and a server at 1.9 GB. The peak beside it was valid, with no violation and 0.970.
+The peak beside run 9 was invalid: it had 1,090 violations and stalls, all in its last 10 s, when a load machine lost up to 64% to steal.
+
+The late timer of run 8 was probably a garbage collection under steal. One stops a load process of 1,000 channels for about 300 ms on an idle machine, and some load machines lost 60% for seconds. Runs 9 and 10 used processes of half that size.
+
+### Real bytes at 73% of the links
+
+`real-bytes.yaml --viewer-sample 0.0025`, 180 s, on 72 servers of 2 cores whose links were limited to 940 Mbit/s. They were the best 72 of 107 and of 80 VMs in the same test. One was stopped after about 66 s.
+
+| Build | Sent, mean / busiest | Changes of slowness | Outcome |
+| --- | --- | --- | --- |
+| Earlier | 86 / 100 MB/s, with retransmissions | 14 | **Valid; no violation or stall**; `capacity_share` 1.00, `missed_share` 0.18%; at most 17 channels per server |
+| Final, on Zen 3 | 87 / 102 MB/s before the cascade | 626 | **48 violations, and stalls**; `capacity_share` 0.49, `missed_share` 11%. Invalid, for over 10% of steal on several load machines. |
+
+The second run failed before its fault, by a cascade of slow verdicts. Many servers were slow at once, so they had judged themselves: only that bypasses the rule of one slow server at a time.
+The final build had just let a single accuser convince a server. That now applies only up to five servers. **The cause is inferred from the logs, and no run has confirmed the fix**: machine time was used up,
+and two models of bursts in virtual time drained servers with and without it. The older rule for a server's own verdict is not limited either. Hardware and the alignment of commits also differed between the runs.
+
+- **A server whose packet rate is saturated can collapse without being slow.** In run 10 one missed nearly all deadlines for 20 s while its commits took 40 ms, so neither its weight nor the input budget responded.
+  Its assignments doubled meanwhile, and it was given more workers. Its own share of missed work would be the signal. The violations were reported in the same minute.
+- With six or seven shards per server, each shard of a slow or failed server adds 15% to its new owner. That is what overloaded the server above.
+- Every heartbeat still goes to every server. At 72 servers, receiving them takes about 6% of a server's CPU time, and sending them a quarter of etcd's 1.8 cores. Neighbors could judge silence and publish only verdicts; that changes the failure detector and its format.
+- Weights do not steer viewers, publishers or second copies.
+
 ## Open
 
 - Shards are placed by count. Weighting them by live channels, and by what a server can carry, would address both the real bytes at 70% and the slow VMs. Not built: moves would then follow the churn of channels, and I had no run left to tune that.

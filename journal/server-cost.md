@@ -18,13 +18,13 @@ The handlers that move bytes took 59% of that profile, or 23 ms. The rest is fla
 
 ## Changes
 
-None of the second round of [the lost work](unmerged.md#tls-cost) on commits, processors and records was in 0.3.1. These three are built again. Their single gains are the ones measured then; I did not measure them apart again.
+None of the second round of [the discarded branch](tls-cost.md#second-round) on commits, processors and records was in 0.3.1. These three are built again. Their single gains are the ones measured then; I did not measure them apart again.
 
 | Change | Gain |
 | --- | --- |
 | [The edge fetches from a holder](edge-timeouts.md), and so does the load tool | 18.3 MB sent became 15.7 on three servers (one run each, on different machines). |
 | Commits and heartbeats follow the wall clock's phase | 1.9 ms |
-| One busy sample keeps its processors for 1 s instead of 10 s. A load of 2 s keeps them, which the lost version did not. | Up to 4.3 ms |
+| One busy sample keeps its processors for 1 s instead of 10 s. A load of 2 s keeps them, which the branch's version did not. | Up to 4.3 ms |
 | Seven TLS records per system call instead of eight | 0.2 ms |
 | The buffer ring restarts after 12 s | At peak counts the ring was 768 MB of a server's 1,650. With real bytes it still fills. |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.3.1 had three booleans per server, a private test for isolation, and relays around a failed link. Each had its own rule against acting too often, and a server's verdict on itself had none.
-At 72 servers that gave [626 changes of slowness](unmerged.md#scaling) in one run. The relays relied on probes between all pairs.
+At 72 servers that gave [626 changes of slowness](scaling.md#real-bytes-at-73-of-the-links) in one run. The relays relied on probes between all pairs.
 
 ## The state
 

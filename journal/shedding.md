@@ -138,3 +138,124 @@ All workers move to it, and the other servers send it their jobs. Each owner sti
 A pool is small below four workers per server, or below 40 workers and 400 slots. It stays so up to twice those numbers.
 
 A server whose delegate has failed, or that has no worker, sends its jobs to the controller's server.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+Cells are `capacity_share` / `missed_share` / transitions per minute. Real runs have full counts, TLS and payload scale 0.005, on 8 vCPU AMD EPYC VMs with 1 to 22% of steal.
+
+### Where capacity went in a shortfall
+
+With bundles (abf0b7b), six standard scenarios were worse in the simulator than with 90693ca, and `distant-workers` had 0.9125 on real servers against 0.970 simulated.
+The plots showed too much shedding for 15 s after each loss. **That was the wrong guess:** a sample of every slot's state showed no idle slot in those seconds. The shedding only drained the queue.
+Traces of the controller on real servers, and those samples, showed five other causes.
+
+1. **Slots waited for fetches.** The next bundle was assigned one estimated fetch ahead, and that estimate tends to the minimum.
+2. **A backlog sustained itself behind slow links.** After a wait of 1 s the lowest rendition ran alone: 0.1 s of encoding behind 0.9 s of fetching. Real servers reached that state again
+   40 s after the loss, and the simulator did not. It also lacked checks and the dispatcher's tick, which explain only 0.5 points.
+3. **Restores were late.** Returning workers counted after their first results, and while much is shed there are too few jobs to measure them.
+4. **Any dip set the budget for 20 s.** Hosts that were busy for a moment left 35% of a pool idle. A stall of one real server kept 22% shed for 12 s at a capacity of 110%.
+5. **Slices cost 1.85%** in `preempt-800`, which whole jobs did not pay.
+
+### The branch's changes, each by itself
+
+`capacity_share` at scale 0.2 with `model.message_delay=25ms`, means of seeds 1 and 2.
+
+| Change | `preempt-800` | `preempt-half` | `preempt-most` | `distant-workers` | `busy-hosts` |
+| --- | --- | --- | --- | --- | --- |
+| None | 0.9831 | 0.9777 | 0.9460 | 0.9581 | 0.9635 |
+| Assign 1.5 fetches and 100 ms ahead | 0.9850 | 0.9794 | 0.9480 | 0.9724 | 0.9649 |
+| The lowest rendition stays in its bundle | 0.9830 | 0.9781 | 0.9469 | 0.9676 | 0.9640 |
+| New workers count at once | 0.9839 | 0.9803 | 0.9636 | 0.9609 | 0.9640 |
+| A meter window of 4 s instead of 10 s (now 3 s) | 0.9831 | 0.9777 | 0.9460 | 0.9599 | 0.9679 |
+
+The following were measured on top of those, at scales of 0.1 to 0.5.
+
+- **No caution after a loss.** 128 cores that lose 16% and then half, while a quarter slow down: 0.875 to 0.895. `ci-runners`: 0.967 to 0.980.
+- **The trend.** In `decline` the queue grew to 5 s before the last worker left, and 160p30 was missed 4 s too early. Extrapolating a fall took the misses from 0.0122 to 0.0079,
+  and a rise the share from 0.976 to 0.984. Two steps of 2 s mistook a single loss and noise for trends; four of 1 s do not.
+- **A gentler drain** below 1 s of excess took the transitions of `preempt-800` from 0.033 to 0.026, and a limit of 18% those of `preempt-most` from 0.320 to 0.306, with the same misses.
+- **A smaller reserve in a calm shortfall** took `preempt-800` from 0.9873 to 0.9903. Under every backlog, it cost a pool with noisy encodes 1.3 points and left gaps in 160p30, so it follows the noise and the retries.
+  **It has a price:** when a server fails in such a shortfall, its channels lose about 13 segments of 160p30 at scale 0.2 instead of none, and `failover-in-shortfall` misses 0.0018 instead of 0.0008.
+- **A deadband of one group of channels.** The line used to alternate between two groups every 8 s.
+
+Two of these changes opened gaps in 160p30, which had their own causes. Workers with false slots passed as slow links just under a limit of 1 s; their uploads now tell the two apart.
+In `upload-bursts`, a later segment's listing closes jobs before their deadline; such a segment's lowest rendition now goes first (44 gaps in two runs, then none in three).
+
+### One detector of swings
+
+It replaces the caution, the filter for noisy speeds, the overcommit, the hold after a reversed restore and a new controller's inherited limit. The first return of capacity is now always followed.
+Rows are variants of `noisy-capacity`, at scale 0.1, as means of three seeds.
+
+| Workers lost, and for how long in each period | abf0b7b | The branch |
+| --- | --- | --- |
+| 26%, 7 s of 14 | 0.950 / 0 / 0.057 | 0.997 / 0 / 0.044 |
+| 26%, 10 s of 20 | 0.961 / 0 / 0.055 | 0.970 / 0 / 0.054 |
+| 26%, 15 s of 30 | 0.956 / 0.0001 / 0.233 | 0.956 / 0 / 0.091 |
+| 26%, 30 s of 60, which both follow | 0.979 / 0 / 0.161 | 0.990 / 0 / 0.124 |
+| 10%, 7 s of 14 | 0.945 / 0 / 0.072 | 0.958 / 0 / 0.063 |
+| 40%, 3 s of 7 | 0.866 / 0.0002 / 0.058 | 0.954 / **0.0039 / 0.174** |
+
+Discarding the history at a new low, as before, raced with a fall that spans several reports: one seed had 1.4 transitions per minute. Samples are now clamped to the levels that have repeated.
+
+### What else was removed, and what stays
+
+- **Extra workers for a server that misses deadlines** gained nothing at `model.server_slowdown=40` (0.9794 against 0.9788), and are gone.
+  At 150, one server of three attracted 72% of the workers, because it lowered the mean that bounded it. With the median it gets 50%, and the share is 0.38 instead of 0.22. The simulator has no health signal to remove such a server.
+- **The delegate stays.** Without it, `small-pool` has 0.78 and `few-machines` 0.72.
+- **Moves to a server without workers, and the estimate from idle workers,** change no simulated scenario. They stay for the real faults in [small pools](small-pools.md).
+
+Without gain, and not kept: draining before the queue has stood for 4 s, ignoring the queue of a minority of servers, hedging the lowest rendition earlier, and ending delegation only with a short queue.
+Giving 720p60 and the lower renditions separate whole jobs would avoid most slices with timers. It doubles the fetches and is useless with a real decoder, so we did not build it.
+
+### Seeds that were not used for tuning
+
+Simulated at full counts, worst of seeds 11 to 13.
+
+| Scenario | 90693ca | The branch |
+| --- | --- | --- |
+| `preempt-800` | 0.9902 / 0.0003 / 0.025 | 0.9906 / 0 / 0.022 |
+| `preempt-half` | 0.9822 / 0.0007 / 0.122 | 0.9874 / 0 / 0.101 |
+| `preempt-most` | 0.9524 / 0.0124 / 0.323 | 0.9712 / 0.0109 / 0.309 |
+| `lease-storm` | 0.9753 / 0.0034 / 0.154 | 0.9826 / 0.0017 / 0.139 |
+| `noisy-capacity` | 0.9703 / 0.0015 / 0.128 | 0.9911 / 0 / 0.046 |
+| `decline` | 0.9784 / 0.0071 / 0.389 | 0.9904 / **0.0075** / 0.385 |
+
+The mean of `preempt-800` is still lower, 0.9908 against 0.9913, and so is the worst of seeds 1 to 3, 0.9904 against 0.9912.
+In `decline` no worker exists for 10 s, and a deadline of 5.5 s allows no less than about 0.0064. Extending it while no worker exists would gain about 0.001, but delay the fallbacks just when viewers depend on them.
+
+**Verification** (`model.verification=false`) costs at most 0.0001 in `preempt-800`, `preempt-half` and `distant-workers`, where decoding is free. In `real-ladder` it costs 0.3 points (20 seeds).
+
+### The branch on real servers
+
+| Build | Runs, with seed 1 |
+| --- | --- |
+| abf0b7b | `distant-workers` 0.9125, `busy-hosts` 0.957, `preempt-half` 0.975; `zombies` at 13,510 writes per second passed |
+| abf0b7b | `slow-cores` 0.988, **invalid** (21% of steal), with 44 late listings in its first 7 s |
+| The branch, shortened | `distant-workers` 0.973 with five gaps in 160p30, `preempt-800` 0.984 over 175 s with one, `slow-cores` 0.9996 |
+
+In the invalid run, one server stalled while 7,300 workers opened their connections, on VMs whose memory had never been touched. Later runs wrote to 6 GB of it first. That this was the cause is not proven.
+
+`publish_ms_p99` includes a run's first segments, which are 1.7% of all. The typical speed was a mean of 200 samples, or 0.4 s, and at a cold start fast and slow workers deliver in waves.
+That extended deadlines, and a 60 s simulation of `steady` had 4,016 ms. With two samples per worker it has 3,832 ms.
+
+### The runs on its final build
+
+Six clusters ran side by side, on hosts with much steal. Five runs had more than 6 s between appends, up to 6.57 s.
+The design allows 5.8 s plus a commit, and these runs had sources up to 0.7 to 1.9 s late; we did not trace the intervals. Six runs with seed 1, on two of the clusters, were invalid:
+
+| Scenario | Steal of a load VM | `capacity_share` | Violations, nearly all late listings |
+| --- | --- | --- | --- |
+| `distant-workers` | 64% | 0.884 | 1,671 |
+| `slow-cores` | 52% | 0.796 | 47,971, of which 23 were unread objects |
+| `steady` | 63% | 0.999 | 2 |
+| `preempt-800` | 61% | 0.980 | 17 |
+| `preempt-half` | 49% | 0.950 | 736 |
+| `lease-storm` | 54% | 0.972 | 647 |
+
+The VMs were gone before `noisy-capacity`, `decline` and a third `busy-hosts` had finished. Two runs at full counts on 10 and 11 shared cores of one machine overloaded it, with thousands of violations, and were stopped.
+Six more at scales of 0.2 and 0.3 also had a load average of 50 to 90 around them; four were stopped, and the other two had violations and no usable figure. So `noisy-capacity` and `decline` are only simulated.
+
+**Open.** In one of about 25 server failures, an audit saw a pool of 12 workers shed all but 160p30 for 4.5 s. From the code: if the delegate was also the controller, its successor
+decides before any worker has reconnected, and the hold that follows keeps that line. This was not reproduced.

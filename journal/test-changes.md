@@ -179,6 +179,23 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | The watch page's `pause` case pauses for 125 s instead of 120 s. | It expects "2:00" to "2:09 behind live", and 120 s is the edge of that range. The change followed a failure. |
 | `TestRollingRestartAndReplacement` has 34 channels and 102 workers instead of 16 and 48. | It expects an added server to get workers, and a pool below 80 now may stay on its delegate. The assertions are the same. The change followed a failure. |
 
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+A model that had written none of them read the branch's changed tests. Most were as strict as before. These were weaker:
+
+| Change | Verdict |
+| --- | --- |
+| `TestAudioTrackSurvivesAReconnectWithoutIt` no longer required that `push` continues the previous sample rate. | [The old test is back](bugs/push-changes-silent-format.md). |
+| `TestNoRenditionOutranksTheSource` let a rendition's limit exceed a source below 230 kbit/s, after a failure. | By design: the old limits ruined the picture. |
+| `FuzzAccessUnits` skipped an input with a start code after its first slice, after a failure. | An RTMP message with two frames reached that call. The input was restored, and got a test. |
+| `TestRandomPublishersStayInSync` ran 10 seeds of 29 cases instead of 20 of 12. | One of the dropped seeds [failed later](bugs/still-start.md), so it has 20 again. |
+| The player case `dropped-frames` lost its input of 3 in every 23 frames, after a failure. | Restored as `dropped-last-frames`, with limits of 0.7 s per interruption and 1.5 s in all, which the manual states. |
+| `TestSlowServerEndsBlockingReloads` lost its check of status 503. | Restored. |
+| The load tool's viewer gave up on a playlist after 2 s instead of 10 s, after a stall. | Within the guarantees' assumptions, but it holds only behind a cache with that timeout. |
+| Two tests of the cut line accepted that the first return of capacity, and a larger second gain, are followed. | By design: [one detector of swings](shedding.md#one-detector-of-swings) replaced the caution. |
+
 ## Release 0.3.1
 
 | Test | Why it failed | Change |

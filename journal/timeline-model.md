@@ -50,7 +50,7 @@ Only the arrival dates that frame, and MPEG-TS delivers a frame when the next on
 ## A test that requires the input's frames
 
 An independent script of release 0.3 pauses the video for 6 s, and requires the source's pictures to equal the input's. It now fails, because 24 repeated pictures keep the segments and the sound going.
-That requirement contradicts K9's fix, so the product stays. With consecutive equal pictures counted once, it finds 479 of 479 frames, and 22.0 of 22 s of audio at their pictures.
+That requirement contradicts the repetition of a still picture, so the product stays. With consecutive equal pictures counted once, it finds 479 of 479 frames, and 22.0 of 22 s of audio at their pictures.
 
 ## Wrong guesses
 

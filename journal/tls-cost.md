@@ -83,3 +83,71 @@ taskset -c 4-7 bin/sparecast bench cost.yaml --tls --viewer-sample 0 --server-cp
 
 All twelve runs were valid and had no violation. The median of the sources' p99 is worse in the new code: 729 against 93 ms, and 557 against 166.
 The first run of 5ad7c24 made 381.5 of 400 storage writes/s, which `bench-peers` would refuse. In the last run of 171a692, steal time peaked at 5.7%.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+The target was 0.65 of commit 90693ca's server CPU per segment with TLS, and 0.36 of SeaweedFS without it. **Both were missed:** the second round ended at 0.80 and 0.41.
+The first, which the sections above describe, ended at 0.84 and 0.45 (20.2, 18.9 and 20.0 ms against 43.9, 48.4 and 43.9), and at 0.56 of commit 5ad7c24.
+It reduced the bytes on the links from 27.0 to 23.1 MB per segment.
+
+### Second round
+
+A profile of abf0b7b (family 26) had 34.7 ms: AES-GCM 9.0, TCP 9.7, copies 1.7 and checksums 1.0; etcd took 4.4 with its share of TCP. After the first four changes below it had 30.0, of which 17.1 send, receive, seal and open objects.
+That is the roofline with these hops and this cipher: 0.40 of 90693ca's 42.5 ms there. The target leaves 10.5 ms for the rest, which takes 13.0 in a flat profile.
+No change removed bytes: the links carry 23.4 MB per segment (90693ca: 27.7), and the servers send about 35 Mbit/s per channel.
+
+Four runs of one binary gave 34 to 44 ms on the busy machine. So a scratch build switched each change on and off every 400 ms, by a hash of the wall clock, in all servers at once.
+A regression of each slot's CPU time on the switches and the bytes, over three or four runs, has a standard error of 0.2 to 0.3 ms.
+
+| Change | ms per segment | Decision |
+| --- | --- | --- |
+| Commits and heartbeats of all servers at the same instants | -1.9 | Kept. With 1,000 channels and 0.1% payloads it saves 6%, but a source's save takes 83 instead of 77 ms (p99 179 instead of 159). |
+| A brief peak gets two processors for 1 s, instead of five for 10 s | Two cost 1.9 and 2.4 more than one, and four 4.3 | Kept; the rule itself was not timed. A trace showed servers with four processors for much of a run, which fits the two modes. |
+| The client's calls confirm the etcd member | -0.5 | Kept |
+| An exact `SO_RCVLOWAT`, set only before a wait | -0.2, within the error | Kept |
+| Seven TLS records per write instead of eight, which needed a third packet | -0.2 and -0.3 | Kept |
+| 2 MiB are synced without waiting for the interval | +0.3, twice | Kept: a source's save took 82 instead of 99 ms. A series on a disturbed disk showed no gain. |
+| Huge pages for the heap | -3% and -5% without TLS | Kept. One server's pages were collapsed during a run and compared with the other two. Those of the code gained nothing. |
+| Reads of 512 KiB; writes of 512 KiB; `TCP_CORK` | -0.3; +0.1; +0.7 | Dropped |
+| Peer writes of 256 KiB; of 1 MiB; opening records from a staging buffer | +0.4; +0.2; +0.4 | Dropped |
+| Low watermark of at most 256 KiB; 4 MiB; Reno instead of BBR | +0.9; 0; +0.9 | Dropped |
+| Workers use a low watermark; cork their uploads; align their heartbeats | -0.1; -0.1; 0 | Dropped |
+| All periodic loops aligned; a scheduler tick of 20 ms; no checksum at the second holder | +0.2; -0.2; +0.1 | Dropped |
+| Disk commits every 40 ms; every 50 ms, before etcd's; without a limit on their size | -0.5; -0.3; -0.6 | Dropped: they cost latency. |
+| Disk writes hand their processor over at once | +0.5, 0 and +0.4 | Dropped |
+
+Go 1.27.3 has no VAES code for GCM either, and no AEGIS module was tried. Nearly all runs on two 8-core machines failed, probably because their disks were too small.
+
+| Series | 90693ca, ms | New build | ms | Ratio | `source_publish_ms_p99`, old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 35.0, 42.2, 51.2, 50.7 | With the first, third and fourth change | 29.5, 39.0, 39.1, 31.3 | 0.76 | 216, 157, 160, 160 | 154, 195, 216, 172 |
+| 6 | 41.6, 40.4, 44.4, 39.9 | All seven | 29.7, 29.9, 30.5, 32.1 | 0.74 | **776**, 159, 155, 143 | **924**, **792**, **280**, **733** |
+| 7, new first | 36.9, 56.6, 45.8, 43.9 | A later one | 28.9, 28.6, 33.9, 35.0 | 0.70 | **621**, 265, **930**, **929** | **645**, 144, **1,910**, 218 |
+| 8 | 40.9, 38.3, 43.6 | The final one | 29.6, 33.7, 32.8 | 0.80 | **638**, 154, **382** | **707**, 176, 173 |
+
+No run had a violation. The host was short of CPU time in the second and third old run of series 7, which flatters its ratio. I do not know whether series 8 is worse by noise or by later commits.
+
+**The sources' p99 follows the disk.** In the bold runs, and only there, its mean write time rose from 0.4 ms to between 5 and 38 ms, after 28 s or more. Both commits write 18 GB, and both are affected.
+In the other runs the medians are 159 ms for 90693ca and 175 ms for the new code, so about 15 ms of regression remain.
+
+Without TLS, the build of series 7, or one just after it, took 19.7, 20.4, 19.7 and 19.4 ms against SeaweedFS's 43.6, 46.9, 48.1 and 56.6, beside other load. Two shorter runs took 16.3 and 22.1 against 46.6 and 41.8.
+The series on the final build is invalid, because another benchmark shared its cores: one run had 130 violations (the first a late listing), and the others took 26.1 and 26.2 ms against 53 to 61. Commit 5ad7c24 was not measured again.
+
+`make bench-edge` at 110,000 requests/s alternated abf0b7b, which passed three times, and the branch, which passed twice and once answered only 104,700 while its vCPUs waited 55 s for the host.
+The servers took 6.1, 6.1 and 5.8 against 5.7 and 4.9 ms per segment, with a sources' p99 of 320, 205 and 214 against 290 and 301 ms, and 1.5 against 2.0 GB of memory.
+
+Open: a server at a steady 1.3 cores now has two processors instead of four, and one such server was drained after an election. A change that restored its headroom was unmeasured, and so reverted. [Release 0.4.0](server-cost.md#changes) built three of these changes again.
+
+### The branch against 5ad7c24
+
+The scenario `cost.yaml`, with TLS, alternating on an idle 32 vCPU VM. All six runs were valid and had no violation.
+
+| Commit | CPU ms per segment | `capacity_share` | `append_interval_ms_max` | 720p60 `publish_ms_p99` | `source_publish_ms_p99` |
+| --- | --- | --- | --- | --- | --- |
+| 5ad7c24 | 61.6; 58.3; 62.2 | 1.000; 1.000; 1.000 | 6,500; 6,245; 6,918 | 6,063; 5,237; 6,305 | 625; 85; 84 |
+| The branch | 28.4; 30.3; 34.2 | 1.000; 1.000; 0.965 | 4,291; 6,008; 4,953 | 3,864; 4,718; 4,393 | 189; 742; 844 |
+
+The ratio of the medians is 0.49. The sources' p99 is worse again, 742 against 85 ms; the disk's latency was not recorded.
+The last run counted 463 segments instead of 480, of which none was shed or missed. The cause was not traced.

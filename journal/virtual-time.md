@@ -59,3 +59,35 @@ Counted in `internal/`, without tests, test doubles, `cli` and `tools`:
 | Declarations `name = ...` whose value has such a unit, a base interval or the segment duration | 241 | 226 |
 
 Most of the first difference is a change of notation: about 120 timeouts and periods kept their values, and now derive from `timing.Tick`. Only the second row shows mechanisms that are gone, net of new features.
+
+## The discarded branch
+
+This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
+
+### Tracing the rare failures
+
+Most failing seeds pass when repeated; 470 and 108 passed 14 of 14 times. So I built the tests with a `go build -overlay` that prints every assignment, upload and join, ran thousands of schedules, and kept the failures' output.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Seed 299: gaps 3.5 s after the save, then a stall on the source as fallback | A server has no clock samples from its own outage. As a successor it dated those saves at the outage's start. | It merges the controller's samples after each outage, as it already did at its start. |
+| Seed 364: a stall | A held request's server lost power, and returned between two probes. The modelled viewer waited 10 s. | The load tool has the edge's timeout. |
+
+After these two, 30 of 5,739 schedules failed:
+
+| Schedules | Cause | Change |
+| --- | --- | --- |
+| 18 | The lowest rendition was in a bundle that ended shortly before the deadline, or never. Its server then failed, and a worker needs up to 1.5 s to notice. All renditions were lost together, so some viewers stalled on the source. | While a quarter of the slots are free, it is hedged if its bundle ends within `urgent_time` of the deadline. |
+| 3 | After a failover, one server was left with one to four workers for up to 10 s. A slice that a worker sends again, just after being assigned the same one, was measured as encoded in milliseconds. I infer that this made one worker count as many. | An encode that is longer than its assignment is old measures nothing. That replaces the list of held bundles. |
+| 3 | A server that was cut off from etcd alone kept workers and viewers for 2.5 s. | Probes accuse a silent server. |
+| 3 | A slice was forwarded to a delegate that had just failed, and waited 8 s. | A change of the view ends the request. |
+| 3 | The end of a worker's session, or a viewer's refusal, waited on a slow link. | Both connections are reset. |
+
+With all five, 1 of 4,319 schedules failed: a link that was only just too slow took 1.3 s to be accused and 2.7 s to tell its server, with a pool of one worker. I did not measure the five apart.
+`TestOneFault` passed 50 seeds, and `TestSmallPoolLosesItsServer` 120. The earlier failure of the first fits the second row; it did not recur, so that is inferred.
+
+`TestFailuresOfTheDelegate` failed in 2 of 20 cases, with stalls of 0.7 and 0.2 s and no missed entry. **Their cause is unknown.** A viewer that has just started has about 1 s of buffer, which would fit.
+Its load in virtual time found another fault: after a partition, TCP delivered a closed connection's delegations 13 s late, and the old jobs took the only worker. Such connections are now reset.
+Before, 14 of 23 runs had 160p30 gaps, and afterwards none of 26. Another 7 and 4 runs hung; the one that I read had stopped virtual time on a mutex of HTTP/2.
+
+The hedge costs little. In eleven simulated scenarios, attempts per segment rose by at most 0.02, and `capacity_share` moved by -0.0003 to +0.0014. It was not measured with FFmpeg.

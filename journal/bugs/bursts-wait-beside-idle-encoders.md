@@ -1,10 +1,10 @@
 # A host's bursts on all cores wait beside idle-priority encoders (open)
 
-- **Symptom.** `bench-workers -own-work` measured 40, 42 and 29% on 8 cores, against a target of 5%. Other VMs had given [9%](../guest-worker.md), and [8 to 22%](../unmerged.md#bursts-on-all-cores).
+- **Symptom.** `bench-workers -own-work` measured 40, 42 and 29% on 8 cores, against a target of 5%. Other VMs had given [9%](../guest-worker.md), and [8 to 22%](../guest-worker.md#bursts-on-all-cores).
 - **Cause.** The kernel's load balancing, in release 0.3.1 too. Bursts wait in run queues while encoders run on other CPUs: the job's CPU time hardly grows, and pinning its processes removes the delay.
   Idle-priority shell loops have the same effect without Sparecast. The worker returns slots, but never suspends a running encode. Why the VMs differ is not known.
 - **Workaround.** Pin the host's processes to a CPU each, or keep the worker off their CPUs with an affinity.
-- **Next.** [Suspending the encoders](../unmerged.md#bursts-on-all-cores) gave 0 to 4%, but needs a count of runnable threads for the worker's own CPUs. The shipped systemd unit was not measured.
+- **Next.** [Suspending the encoders](../guest-worker.md#bursts-on-all-cores) gave 0 to 4%, but needs a count of runnable threads for the worker's own CPUs. The shipped systemd unit was not measured.
 - **Test.** None, because only timing shows it.
 
 ## Measurements
