@@ -110,7 +110,7 @@ test-overload:
 	go test ./test/overload -count 1 -v -timeout 30m -parallel 2 -overload
 
 smoke: build
-	bin/sparecast bench scenarios/smoke.yaml --route-by-holder=false --report bin/smoke.json
+	bin/sparecast bench scenarios/smoke.yaml --route-by-holder=false --allow-lag --report bin/smoke.json
 
 # Needs SeaweedFS, 8 idle cores and space on ext4; see docs/performance.md.
 LOAD_CPUS ?= 4-7

@@ -58,6 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.faultAddress, "fault-listen", "", "accept on this `address` the declarations of faults that another program injects")
 	flags.BoolVar(&f.options.RoutesByHolder, "route-by-holder", true, "fetch each listed segment from a server that stores it, as the nginx edge does")
 	flags.BoolVar(&f.options.AllowsRefusals, "allow-refusals", false, "pass although the cluster refused broadcasts for lack of capacity")
+	flags.BoolVar(&f.options.AllowsLag, "allow-lag", false, "pass although the load tool's own timers were late, which distorts the figures; violations and stalls still fail")
 	flags.BoolVar(&f.options.ExternalWorkers, "external-workers", false, "run none of the scenario's workers; the cluster has its own")
 	flags.Float64Var(&f.capacityMegapixels, "capacity", 0, "output megapixels per second of the external workers (default: unknown)")
 	f.scenario.addFlags(command)

@@ -30,7 +30,7 @@ func TestWallClocksThatJump(t *testing.T) {
 		binary = buildWithJumpingClock(t)
 	}
 	requireFaultSet(t, "long")
-	r := startRun(t, localcluster.Options{Binary: binary, TLS: true}, 90*time.Second)
+	r := startRun(t, localcluster.Options{Binary: binary, TLS: true, Partitionable: true}, 90*time.Second)
 	for _, offset := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
 		r.waitUntil("a server's clock is wrong by "+offset.String(), func() bool {
 			response, err := r.HTTPClient.Head(r.GetServers()[0].URL + "/healthz")

@@ -33,7 +33,7 @@ func TestFailuresOfTheDelegate(t *testing.T) {
 		for _, f := range []fault{crash, pause, partition, slowLinks, slowerLinks} {
 			t.Run(fmt.Sprintf("%s, pool of %d", f.name, workerCount), func(t *testing.T) {
 				t.Parallel()
-				r := startScenario(t, localcluster.Options{}, duration, fmt.Appendf(nil, smallPoolScenario, duration, *faultSeed, workerCount, 96/workerCount))
+				r := startScenario(t, localcluster.Options{Partitionable: true}, duration, fmt.Appendf(nil, smallPoolScenario, duration, *faultSeed, workerCount, 96/workerCount))
 				for time.Until(r.endTime) > 45*time.Second {
 					r.runFault(f, r.findDelegate(workerCount), 10*time.Second)
 					time.Sleep(10 * time.Second)

@@ -16,7 +16,7 @@ import (
 
 func TestFailuresOfAServerWithAllRoles(t *testing.T) {
 	requireFaultSet(t, "short")
-	r := startRun(t, localcluster.Options{}, 90*time.Second)
+	r := startRun(t, localcluster.Options{Partitionable: true}, 90*time.Second)
 	for _, f := range []fault{crash, pause, partition, oldDisk, outboundPartition, failingDisk} {
 		r.runFault(f, r.combineRoles(), 4*time.Second)
 	}
@@ -94,7 +94,7 @@ func TestPauseOfMinutes(t *testing.T) {
 // A server that is slow, but never silent, must not slow down the others.
 func TestSlowLinks(t *testing.T) {
 	requireFaultSet(t, "long")
-	r := startRun(t, localcluster.Options{}, 2*time.Minute)
+	r := startRun(t, localcluster.Options{Partitionable: true}, 2*time.Minute)
 	for _, f := range []fault{slowLinks, slowerLinks} {
 		r.runFault(f, r.combineRoles(), 25*time.Second)
 	}
@@ -115,6 +115,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := test.options
+			options.Partitionable = true
 			r := startRun(t, options, *randomDuration)
 			random := rand.New(rand.NewPCG(*faultSeed, uint64(options.ServerCount+options.MemberCount)))
 			selectAny := func() *localcluster.Server { return r.GetServers()[random.IntN(len(r.GetServers()))] }
@@ -133,7 +134,7 @@ func TestRandomFaults(t *testing.T) {
 // fault interrupts stay silent for more than 10 s after its end.
 func TestSecondFailureRightAfterAPartition(t *testing.T) {
 	requireFaultSet(t, "long")
-	r := startRun(t, localcluster.Options{TLS: true}, 110*time.Second)
+	r := startRun(t, localcluster.Options{TLS: true, Partitionable: true}, 110*time.Second)
 	for index, f := range []fault{packetDrop, inboundPacketDrop, packetDrop} {
 		partitioned := r.findLeader()
 		if index == 0 {

@@ -55,9 +55,12 @@ func startRunWithChannels(t *testing.T, options localcluster.Options, duration t
 	return startScenario(t, options, duration, fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, channelCount, 3*channelCount, min(duration*2/3, 3*time.Minute)))
 }
 
+// startScenario is startRun with another scenario. Set options.Partitionable only for faults of links: the proxies
+// run in the test's process, so a pause of that process interrupts all traffic between the servers.
 func startScenario(t *testing.T, options localcluster.Options, duration time.Duration, scenarioText []byte) *loadRun {
-	options.Partitionable = true
-	run := loadrun.Start(t, loadrun.Options{Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, ScenarioText: scenarioText})
+	run := loadrun.Start(t, loadrun.Options{
+		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, AllowsLag: *faultSet == "short", ScenarioText: scenarioText,
+	})
 	time.Sleep(warmUp)
 	return &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
 }

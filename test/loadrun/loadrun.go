@@ -34,6 +34,8 @@ type Options struct {
 	PayloadScale float64
 	// AllowsServerExits is for a test that stops and starts servers. Otherwise an exit fails the load.
 	AllowsServerExits bool
+	// AllowsLag is that of bench.Load.
+	AllowsLag bool
 	// HistoryDirectory, if set, receives the load's history.
 	HistoryDirectory string
 }
@@ -97,7 +99,8 @@ func (r *Run) buildBenchOptions(options Options) bench.Options {
 	return bench.Options{
 		Load: bench.Load{
 			ScenarioName: r.t.Name(), ScenarioText: options.ScenarioText, Plan: plan,
-			PayloadScale: options.PayloadScale, ViewerSample: new(1.0), AllowsRefusals: true, ExternalWorkers: options.StartWorkers != nil,
+			PayloadScale: options.PayloadScale, ViewerSample: new(1.0), AllowsRefusals: true, AllowsLag: options.AllowsLag,
+			ExternalWorkers: options.StartWorkers != nil,
 		},
 		Cluster: cluster, TLSConfig: r.TLSConfig, Output: io.Discard,
 		PartCommand: []string{

@@ -84,7 +84,7 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 		result := &Result{Report: &report.Report{ClusterFigures: &report.ClusterFigures{Coverage: history.Coverage{SegmentCount: 100}}}}
 		totals, health := &report.Totals{Seconds: []report.SecondTotals{{PublishedPixels: 1}}}, part.Health{}
 		change(result, totals, &health)
-		result.addHealth(0, health, time.Minute)
+		result.addHealth(0, health, time.Minute, false)
 		result.checkCoverage(totals)
 		result.checkRefusals(false)
 		if expected == "" {
@@ -98,15 +98,22 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 func TestRunWithAViolationIsFailedAndNeverInvalid(t *testing.T) {
 	result := &Result{Report: &report.Report{ClusterFigures: &report.ClusterFigures{Coverage: history.Coverage{ViolationCount: 1}}}}
 	result.Violations = make([]history.Violation, 1)
-	result.addHealth(0, part.Health{StealShare: 0.41}, time.Minute)
+	result.addHealth(0, part.Health{StealShare: 0.41}, time.Minute, false)
 	require.Empty(t, result.InvalidReasons)
 
-	result.addHealth(1, part.Health{MaxLag: 2 * time.Second, OverloadCount: 3}, time.Minute)
+	result.addHealth(1, part.Health{MaxLag: 2 * time.Second, OverloadCount: 3}, time.Minute, false)
 	result.checkRefusals(false)
 	verdict, err := result.computeVerdict()
 	require.Equal(t, "failed", verdict)
 	require.ErrorContains(t, err, "the run failed: promises were violated")
 	require.NotContains(t, err.Error(), "invalid")
+}
+
+func TestAllowedLagIsOnlyReported(t *testing.T) {
+	result := &Result{}
+	result.addHealth(0, part.Health{MaxLag: 2 * time.Second, LaggingTime: 10 * time.Second}, time.Minute, true)
+	require.Empty(t, result.InvalidReasons)
+	require.EqualValues(t, 2000, result.LoadTool.LagMsMax)
 }
 
 func TestExpectedRefusalsKeepARunValid(t *testing.T) {
@@ -140,7 +147,7 @@ func TestDeclaredFaultsAreRecordedInPairs(t *testing.T) {
 
 func TestStealWithoutAViolationIsOnlyReported(t *testing.T) {
 	result := &Result{Report: &report.Report{ClusterFigures: &report.ClusterFigures{}}}
-	result.addHealth(0, part.Health{StealShare: 0.21}, time.Minute)
+	result.addHealth(0, part.Health{StealShare: 0.21}, time.Minute, false)
 	require.NoError(t, result.Err())
 	require.InDelta(t, 0.21, result.LoadTool.StealShareMax, 1e-9)
 }

@@ -37,6 +37,8 @@ type Load struct {
 	ExternalCapacity float64
 	// AllowsRefusals keeps a run valid in which the cluster refused broadcasts for lack of capacity.
 	AllowsRefusals bool
+	// AllowsLag keeps a run valid whose load tool had late timers. It suits a run that needs only the checker's verdict, and no figures.
+	AllowsLag bool
 	// RoutesByHolder fetches each listed segment from its holder, as the nginx edge does. Viewers and repeated fetches still ask any server.
 	RoutesByHolder bool
 }

@@ -127,7 +127,7 @@ func (r *run) collectResult(ctx context.Context) (*Result, error) {
 		result.addInvalidReason("the run was stopped after %v", r.stoppedAt)
 	}
 	for index := range results {
-		result.addHealth(index, results[index].Health, cmp.Or(r.stoppedAt, r.options.Plan.Duration+part.TailDuration))
+		result.addHealth(index, results[index].Health, cmp.Or(r.stoppedAt, r.options.Plan.Duration+part.TailDuration), r.options.AllowsLag)
 	}
 	result.checkCoverage(results[0].Totals)
 	result.checkRefusals(r.options.AllowsRefusals)
@@ -162,13 +162,13 @@ func (r *Result) addInvalidReason(format string, arguments ...any) {
 	r.InvalidReasons = append(r.InvalidReasons, fmt.Sprintf(format, arguments...))
 }
 
-func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Duration) {
+func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Duration, allowsLag bool) {
 	r.OverloadRefusals += health.OverloadCount
 	r.LoadTool.PartCount++
 	r.LoadTool.Cores += health.CPUTime.Seconds() / runTime.Seconds()
 	r.LoadTool.RSSMB += float64(health.MaxRSSBytes) / 1e6
 	r.LoadTool.LagMsMax = max(r.LoadTool.LagMsMax, health.MaxLag.Milliseconds())
-	if health.MaxLag > maxLag || health.LaggingTime.Seconds() > maxLaggingShare*runTime.Seconds() {
+	if !allowsLag && (health.MaxLag > maxLag || health.LaggingTime.Seconds() > maxLaggingShare*runTime.Seconds()) {
 		r.addInvalidReason("part %d fell behind: its timers were up to %v late, and more than %v late for %v in total; give it more cores or lower the scale",
 			partIndex, health.MaxLag.Round(time.Millisecond), part.LagThreshold, health.LaggingTime.Round(time.Millisecond))
 	}
