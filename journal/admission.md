@@ -103,6 +103,8 @@ Admission did not prevent a collapse of the network (payload scale 0.18, twelve 
 channels start within 4 s, the estimate knows no bandwidth unless `limits.write_rate` is set, and write latency
 reacts only afterwards. [scaling.md](scaling.md) has what made that collapse worse, and [overload.md](overload.md) what contains it.
 
+On release 0.3.0, in `broadcast-flood.yaml --tls --scale 1.5 --payload-scale 0.01`, 3,600 broadcasts started within a second beside 900, on three 2-core servers. Three runs had no violation, and no source took over 0.9 s.
+
 ## Viewers
 
 A refusal costs about as much CPU time as a playlist, and a closed-loop client asks again at once. So requests

@@ -119,6 +119,20 @@ A worker's speed, progress and slots are claims, which the server checks with it
 
 A worker that overstates its slots can still make a few jobs of each connection late.
 
+## The rules of release 0.4.0
+
+These replace the rows of the same name above.
+
+- **Order.** The earliest deadline goes first, to the fastest free worker. In a backlog, a worker takes the segment that it finishes with the least waste, and the highest renditions are left out.
+- **Leases.** A worker's slices get a second attempt after 400 ms of silence, or when its progress stalls or predicts a miss. While a quarter of the slots are free, so does the lowest rendition of a bundle that ends within 2 s of its deadline.
+  A worker's leases end after 1 s, or up to 2.9 s if its heartbeats are irregular.
+- **Errors.** A job's input is rejected once every worker with slots has failed it, or three that have delivered results and the one that delivered the channel's latest.
+  If no worker that failed it has delivered a result, it also waits for a paused worker that has.
+  A worker with three consecutive errors of its own is suspended, for up to 32 s. An input error is its own if another worker completes the job.
+- **Oversized sources.** A channel that misses its lowest rendition while only smaller sources get theirs is suspended, and counts as no demand. A short probe, at once and then every 12 s, resumes it if the whole pool could encode it in time.
+  If it still completes nothing for 24 s, the next probe waits for 2 minutes, or for more workers. A suspension does not apply to the channel's smaller sources.
+- **Small pools.** A pool that was small even briefly gets one scheduler. That role goes to a server of much greater weight, or, while work waits or is shed, to the one that the most slots reach.
+
 ## The discarded branch
 
 This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.

@@ -71,7 +71,27 @@ It closes its workers' sessions, answers viewers and `/readyz` with 503, but sti
 
 ## Results on separate machines
 
-`docs/guarantees.md` has the table of 110 faults at peak. Everything but the link of 20 Mbit/s stayed within 2.8 s. The etcd stall did not recur in ten one-way partitions.
+Five clusters of release 0.3.0 each ran `steady.yaml` at its full 3,000 channels and 5,000 workers through the same 22 random faults, 22 s apart and 2 to 10 s long.
+Each had five servers with TLS and default settings, on separate 8-core VMs joined by a user-space tunnel (about 3 ms round trip).
+Payloads were scaled to 0.005, timers stood in for encoders, and 0.25% of the viewers were played.
+
+The 110 faults violated no promise, and only the slow link stalled a viewer; its row is from a later build. One 160p30 entry of 1.8 million became a gap on a channel whose owner had not failed. These are the worst of ten faults of each kind:
+
+| Fault of one server | Slowest source, s | The same if it leads etcd | 720p60 entries missed or shed |
+| --- | --- | --- | --- |
+| None | 0.4 | | 0 |
+| Power loss, with resets; silent | 1.4; 1.8 | 1.6; 1.5 | 1; 4 |
+| Crash and empty disk | 1.2 | 1.2 | 0 |
+| Pause | 1.5 | 1.6 | 2 |
+| Partition from everything; from the servers; one-way | 1.6; 1.5; 1.6 | 1.9; 1.7; 1.9 | 2; 1; 2 |
+| 300 ms of delay | 1.5 | 1.8 | 4 |
+| 15% packet loss | 1.3 | 1.1 | 5 |
+| 30 disk operations a second | 0.6 | 2.8 | 5 |
+| Link of 20 Mbit/s (18 faults in a separate run) | 4.1 | 4.4 | 75 |
+
+A source's time includes the 1 s after which its publisher tries another server. The last row was measured before a slow server reset its viewers' connections; four faults with that reset had sources within 1.9 s and appends within 5.9 s.
+
+Everything but the link of 20 Mbit/s stayed within 2.8 s. The etcd stall did not recur in ten one-way partitions.
 Before one slow disk, the leader could not be placed, so only two of those three faults are known to have hit it.
 
 | Link of 20 Mbit/s | Faults | Slowest source, ms: least, median, most | Appends at most, s | Clusters with stalls |

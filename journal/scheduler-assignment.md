@@ -10,7 +10,7 @@ None helped a divided pool with a [degraded path](bugs/degraded-worker-path.md),
 **Jobs go where the workers are.** Each server has one scheduler: itself, or another while it has no workers. A server without workers gets one worker, and its share only once that one has arrived. It takes its jobs back when half of its share has arrived or is on its way.
 So "unreachable" is no state any more. A small pool is the case in which all servers have the same scheduler. Weights decide who schedules for others.
 
-**The worker routes its bytes.** A fetch or upload that takes 0.5 s is hedged through another server, which passes an upload to the session's server over the peer link. If the hedge wins, that direction stays on the detour for about 30 s, and the other direction compares at once.
+**The worker routes its bytes.** A fetch or upload that takes 0.5 s, or 0.1 s after a detour, is hedged through another server, which passes an upload to the session's server over the peer link. If the hedge wins, that direction stays on the detour for about 30 s, and the other direction compares at once.
 
 | Rule | Reason |
 | --- | --- |
