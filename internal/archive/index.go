@@ -10,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -32,7 +33,7 @@ func formatPageKey(item *catalog.Item, checksum uint64) string {
 func (s *Service) putPage(ctx context.Context, item *catalog.Item, page *recording.Page) (recording.PageRef, error) {
 	data := wire.Append(nil, recording.MinVersion, page)
 	checksum := object.ComputeChecksum(data)
-	return page.BuildRef(checksum), s.storage.putFile(ctx, formatPageKey(item, checksum), data, putIndex)
+	return page.BuildRef(checksum), s.storage.putFile(ctx, formatPageKey(item, checksum), data, selectPutMode(item, spool.ClassIndex))
 }
 
 func (s *Service) readPage(ctx context.Context, item *catalog.Item, ref recording.PageRef) (*recording.Page, error) {

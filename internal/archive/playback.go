@@ -85,13 +85,13 @@ func (s *Service) waitForPlaylist(ctx context.Context, item *catalog.Item) (*rec
 	defer cancel()
 	for {
 		x, err := s.readIndex(ctx, item)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case x.GetNextSequence() > x.FirstSequence:
+		}
+		if x.Recording = x.SelectListed(); x.GetNextSequence() > x.FirstSequence {
 			return s.readPlaylist(ctx, x)
-		case !monotonic.Sleep(ctx, pollInterval):
-			return nil, fmt.Errorf("recording %s has no complete segment yet", item.ID)
+		} else if !monotonic.Sleep(ctx, pollInterval) {
+			return nil, fmt.Errorf("recording %s has no stored segment yet", item.ID)
 		}
 	}
 }

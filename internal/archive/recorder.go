@@ -15,8 +15,8 @@ import (
 
 const (
 	pollInterval = timing.Report
-	// checkpointInterval is the longest time from a segment's upload to the commit of its page. A successor must
-	// find the uploads that no page has, or repeat them, so it is well below the 69 s for which any segment is stored.
+	// checkpointInterval is the longest time from a segment's upload to the commit of its page. It bounds the
+	// segments in the shard's state.
 	checkpointInterval = 3 * timing.Session
 	retryDelay         = timing.Failure
 )
@@ -70,6 +70,7 @@ type recorder struct {
 	inheritedSequence int64
 	uploads           map[int64]*upload // By sequence number.
 	mayUpload         bool              // Set once startDueSteps has seen isCreated.
+	storedSequence    int64             // That of the newest ChangeStored.
 
 	// isBusy is set while a step runs, which then owns the fields below.
 	isBusy    atomic.Bool
@@ -132,14 +133,18 @@ func (r *recorder) startDueSteps(state recording.Recording, isBanned bool) {
 		if r.uploads[segment.Sequence] == nil {
 			u := new(upload)
 			r.uploads[segment.Sequence] = u
-			r.group.Go(func() { r.uploadSegment(&segment, u) })
+			if segment.Sequence < state.StoredSequence {
+				u.finish(segment.Entry)
+			} else {
+				r.group.Go(func() { r.uploadSegment(&segment, u) })
+			}
 		}
 	}
+	r.submitStoredSequence(&state)
 	switch item := r.catalog.FindItem(state.ID); {
 	case !isIdle:
 	case item != nil && item.DeletedAt != 0 && state.EndSequence == 0:
 		r.submitChange(recording.Change{Kind: recording.ChangeCut})
-		r.submitted = r.page // The change may have replaced that of a page.
 	case r.isReady:
 		r.submitChange(recording.Change{Kind: recording.ChangeFinish, IsAnnounced: item != nil && item.IsListed() && !item.IsWithdrawn})
 	case state.IsIndexed():
@@ -152,6 +157,21 @@ func (r *recorder) startDueSteps(state recording.Recording, isBanned bool) {
 func (r *recorder) submitChange(change recording.Change) {
 	change.Recording = r.item.ID
 	r.options.Shards.SubmitRecordingChange(r.item.Channel, r.epoch, change)
+}
+
+// submitStoredSequence lets playlists list the pending segments up to the first that lacks a file. Only its page lists that one.
+func (r *recorder) submitStoredSequence(state *recording.Recording) {
+	var sequence int64
+	for _, segment := range state.Pending {
+		if u := r.uploads[segment.Sequence]; !u.isDone.Load() || !slices.Equal(u.entry.Tracks, segment.Tracks) {
+			break
+		}
+		sequence = segment.Sequence + 1
+	}
+	if sequence > max(r.storedSequence, state.StoredSequence) {
+		r.storedSequence = sequence
+		r.submitChange(recording.Change{Kind: recording.ChangeStored, Sequence: sequence})
+	}
 }
 
 func (r *recorder) createItem() (err error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mp4"
@@ -103,7 +104,7 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 
 // copyFiles copies the selected files, and removes from the entries those that have expired meanwhile.
 func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *selection, needsMP4 bool) (hasMP4 bool, err error) {
-	entries := slices.Clone(selected.Entries)
+	entries, mode := slices.Clone(selected.Entries), selectPutMode(item, spool.ClassMedia)
 	streams, isMissing := make([]mp4.Segment, len(entries)), make([][]bool, len(entries))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelFiles)
@@ -125,7 +126,7 @@ func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *s
 		} else if err != nil {
 			return err
 		}
-		return s.storage.putFile(ctx, formatFileKey(item, sequence, name), content.Bytes(), putMedia)
+		return s.storage.putFile(ctx, formatFileKey(item, sequence, name), content.Bytes(), mode)
 	}
 	for position := range entries {
 		if isMissing[position] = make([]bool, len(entries[position].Tracks)); !entries[position].IsLost() {
@@ -143,7 +144,7 @@ func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *s
 			s.options.Logger.Debug("clip has no MP4 file", "id", item.ID.String(), "error", err)
 			return nil
 		}
-		return s.storage.putFile(ctx, item.GetDirectory()+"/"+mp4FileName, file, putMedia)
+		return s.storage.putFile(ctx, item.GetDirectory()+"/"+mp4FileName, file, mode)
 	})
 	for position := range entries {
 		for track := 1; track < len(entries[position].Tracks); track++ {

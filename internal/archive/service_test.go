@@ -69,7 +69,7 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
 	spooled, err := spool.Open(spool.Options{
-		Directory: vfstest.NewDisk(1).Mount(), GetQuota: func() int64 { return 0 }, MaxMemoryBytes: 1, Membership: f, Client: http.DefaultClient, Logger: logger,
+		Directory: vfstest.NewDisk(1).Mount(), GetQuota: func() spool.Quota { return spool.Quota{} }, MaxMemoryBytes: 1, Membership: f, Client: http.DefaultClient, Logger: logger,
 	})
 	require.NoError(t, err)
 	f.Service, err = New(Options{

@@ -79,25 +79,30 @@ func (s *storage) recordFailure(err error) {
 }
 
 // putMode says how a file is stored.
-type putMode uint8
+type putMode struct {
+	class spool.Class
+	// isLate media has waited for other uploads, so the bucket is too slow. It goes there only if the spool refuses it.
+	isLate bool
+}
 
-const (
-	putMedia putMode = iota
-	// putLate media has waited for other uploads, so the bucket is too slow. It goes there only if the spool refuses it.
-	putLate
-	putIndex
-)
+// selectPutMode returns the mode for an item's file of a class. Every file of evidence may use the spool's reserve for it.
+func selectPutMode(item *catalog.Item, class spool.Class) putMode {
+	if item.Kind == catalog.KindEvidence {
+		class = spool.ClassEvidence
+	}
+	return putMode{class: class}
+}
 
 // putFile returns once the bucket or the spool has the file.
 func (s *storage) putFile(ctx context.Context, key string, data []byte, mode putMode) error {
-	if mode != putLate && s.isBucketHealthy() && s.putInBucket(ctx, key, data) == nil {
+	if !mode.isLate && s.isBucketHealthy() && s.putInBucket(ctx, key, data) == nil {
 		return nil
 	}
-	err := s.spool.Put(ctx, key, data, mode == putIndex)
+	err := s.spool.Put(ctx, key, data, mode.class)
 	switch {
 	case err == nil:
 		s.metrics.spooledBytes.Add(float64(len(data)))
-	case mode == putLate && s.isBucketHealthy():
+	case mode.isLate && s.isBucketHealthy():
 		return s.putInBucket(ctx, key, data)
 	case errors.Is(err, spool.ErrFull):
 		s.spoolRetryAt.Store(new(monotonic.Now() + fullSpoolDelay))

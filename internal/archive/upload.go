@@ -26,6 +26,11 @@ type upload struct {
 	doneAt time.Duration
 }
 
+func (u *upload) finish(entry recording.Entry) {
+	u.entry, u.doneAt = entry, monotonic.Now()
+	u.isDone.Store(true)
+}
+
 // uploadSegment stores the files of a segment, the source first. It gives up on one only when that has expired.
 func (r *recorder) uploadSegment(segment *recording.Segment, u *upload) {
 	entry := segment.Entry
@@ -49,8 +54,7 @@ func (r *recorder) uploadSegment(segment *recording.Segment, u *upload) {
 			}
 		}
 	}
-	u.entry, u.doneAt = entry, monotonic.Now()
-	u.isDone.Store(true)
+	u.finish(entry)
 }
 
 // isStored trusts only the bucket. A file in the spool may have a single copy, if its writer failed.
@@ -67,10 +71,7 @@ func (r *recorder) uploadFiles(segment *recording.Segment, entry *recording.Entr
 		return tracks, errStorageFull
 	}
 	for ; len(tracks) > 0; tracks = tracks[1:] {
-		mode, name := putMedia, segment.Tracks[tracks[0]].Name
-		if monotonic.Now()-queuedAt > timing.Session {
-			mode = putLate
-		}
+		mode, name := putMode{isLate: monotonic.Now()-queuedAt > timing.Session}, segment.Tracks[tracks[0]].Name
 		key := formatFileKey(&r.item, segment.Sequence, name)
 		isFound, err := r.copyLiveFile(r.ctx, r.item.Channel, segment.LiveNames[tracks[0]], key, mode)
 		if err != nil {

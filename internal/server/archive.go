@@ -13,6 +13,8 @@ import (
 const (
 	// spooledTime is five minutes of a tenth of the channels, as a time of all of them.
 	spooledTime = 5 * time.Minute / 10
+	// evidenceDivisor gives the evidence of bans a share of the disk beyond the spool's quota. It is within what admission leaves free.
+	evidenceDivisor = 20
 	// maxClipBytes leaves room for the index of its MP4 file below spool.MaxFileSize.
 	maxClipBytes = 256 << 20
 )
@@ -41,7 +43,7 @@ func (s *server) buildArchive() (err error) {
 	}
 	s.spool, err = spool.Open(spool.Options{
 		Directory: directory, MaxMemoryBytes: s.capacity.bufferBytes / 16, Membership: s.membership, Client: s.credentials.NewDataClient(), Logger: s.logger,
-		GetQuota: func() int64 {
+		GetQuota: func() spool.Quota {
 			_, quota, _ := s.divideDisk() // It is 0 until the filesystem has reported its space.
 			return quota
 		},
@@ -59,22 +61,23 @@ func (s *server) buildArchive() (err error) {
 
 // divideDisk returns the space of the object store, by which admission counts, and the spool's quota. Without
 // an archive, the spool has only the evidence of bans, and admission counts what that has taken.
-func (s *server) divideDisk() (storeBytes, spoolBytes int64, err error) {
+// So it does with evidence beyond the quota.
+func (s *server) divideDisk() (storeBytes int64, quota spool.Quota, err error) {
 	availableBytes, err := s.replica.MeasureAvailableBytes()
 	if err != nil {
-		return 0, 0, err
+		return 0, quota, err
 	}
 	usedBytes := s.spool.GetUsedBytes()
 	totalBytes := s.replica.GetStatus().DiskBytes + availableBytes + usedBytes
 	if limit := int64(s.config.Storage.DiskLimit); limit > 0 {
 		totalBytes = min(totalBytes, limit)
 	}
-	spoolBytes = int64(float64(totalBytes) * spooledTime.Seconds() / (spooledTime + computeStorageTime(s.getSettings())).Seconds())
+	spoolBytes := int64(float64(totalBytes) * spooledTime.Seconds() / (spooledTime + computeStorageTime(s.getSettings())).Seconds())
 	if limit := int64(s.config.Archive.SpoolLimit); limit > 0 {
 		spoolBytes = min(limit, totalBytes/2)
 	}
 	if s.config.Archive.URL != "" {
 		usedBytes = max(usedBytes, spoolBytes)
 	}
-	return max(1, totalBytes-usedBytes), spoolBytes, nil
+	return max(1, totalBytes-usedBytes), spool.Quota{Bytes: spoolBytes, EvidenceBytes: totalBytes / evidenceDivisor}, nil
 }

@@ -47,7 +47,7 @@ func (m *Manager) ListArchiveWork(isExpired func(object.Key) bool) (works []Arch
 }
 
 // SubmitRecordingChange adds a change to the next commit, if this server still owns the shard in epoch. It
-// replaces an earlier one for the same recording. ListArchiveWork shows the outcome.
+// replaces an earlier one of its kind for the same recording. ListArchiveWork shows the outcome.
 func (m *Manager) SubmitRecordingChange(id channel.ID, epoch int64, change recording.Change) {
 	s, err := m.lockShard(id)
 	if err != nil {
@@ -55,7 +55,7 @@ func (m *Manager) SubmitRecordingChange(id channel.ID, epoch int64, change recor
 	}
 	defer s.mutex.Unlock()
 	if s.epoch == epoch {
-		s.recordingChanges = slices.DeleteFunc(s.recordingChanges, func(c recordingChange) bool { return c.Recording == change.Recording })
+		s.recordingChanges = slices.DeleteFunc(s.recordingChanges, func(c recordingChange) bool { return c.Recording == change.Recording && c.Kind == change.Kind })
 		s.recordingChanges = append(s.recordingChanges, recordingChange{id, change})
 	}
 }

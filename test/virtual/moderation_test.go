@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -38,6 +39,20 @@ func TestBanKeepsTheLastMinutesWithoutAnArchive(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		requireStatusEverywhere(c, http.StatusNotFound, "/hls/news/r~"+evidence.ID+"/master.m3u8", "/hls/news/r~"+evidence.ID+"/segments/33-source.ts")
 		requireStatusEverywhere(c, http.StatusUnauthorized, evidence.ExportURL)
+	})
+}
+
+func TestBanKeepsEvidenceWithAFullSpool(t *testing.T) {
+	t.Parallel()
+	// A segment takes 12 KiB, so each server has room for one.
+	testWithArchive(t, Options{Configure: func(c *config.Config) { c.Archive.SpoolLimit = 12 << 10 }}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.s3.IsRefusing.Store(true)
+		a.publishSegments("first", 5)
+		require.Contains(t, a.listProblems(), "Spool almost full")
+		a.setBan(true)
+		evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
+		require.True(t, strings.Join(a.saved, "") == a.exportSource(evidence.ID), "export has other bytes")
 	})
 }
 

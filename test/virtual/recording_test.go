@@ -228,12 +228,23 @@ func TestFullSpoolGivesAMarkedGap(t *testing.T) {
 		a.setRecord(true)
 		a.s3.IsRefusing.Store(true)
 		finish := a.startBroadcast("first", segmentCount)
-		time.Sleep(200 * time.Second)
+		time.Sleep(10 * time.Second)
+		rewindPath, listed := getTrackPath(a.listItems(catalog.KindRecording)[0], "source"), ""
+		requireGrowth := func() {
+			current := a.fetchOK(rewindPath)
+			require.True(t, strings.HasPrefix(current, listed), "%s\nbecame\n%s", listed, current)
+			listed = current
+		}
+		for range 19 {
+			time.Sleep(10 * time.Second)
+			requireGrowth()
+		}
 		require.ElementsMatch(t, []string{"Archive failing", "Spool almost full"}, a.listProblems())
 		a.s3.IsRefusing.Store(false)
 		finish()
 		require.Len(t, a.saved, segmentCount, "the live channel is unaffected")
 		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
+		requireGrowth()
 
 		contents := a.fetchSegments(getTrackPath(ready, "source"))
 		expected, lostCount := slices.Clone(a.saved), 0

@@ -31,6 +31,7 @@ const (
 	ChangePage   ChangeKind = 3 // Commits the Page that starts at Sequence. It and its files are durable.
 	ChangeFinish ChangeKind = 4 // Removes an indexed recording, which the catalog has as ready.
 	ChangeCut    ChangeKind = 5 // Ends a recording after the newest saved segment. The next one starts another.
+	ChangeStored ChangeKind = 6 // Says that every file of the pending segments before Sequence is durable.
 )
 
 // Change is the payload of a record of timeline.KindRecording.
@@ -97,7 +98,7 @@ func (l *Log) FindRecording(id ID) *Recording {
 // if it reached the owner before the setting did.
 func (l *Log) ProposeBoundaries(c *timeline.Channel, sequence int64, isRecorded bool, createID func() ID) (changes []Change) {
 	open := l.FindRecording(0)
-	if open != nil && (!isRecorded || sequence-open.FirstSequence >= MaxLength || len(open.Pages) >= maxPageCount) {
+	if open != nil && (!isRecorded || sequence-open.FirstSequence >= MaxLength || len(open.Pages) >= maxPageCount || open.EstimatePendingSize() > MaxPendingSize) {
 		changes, open = append(changes, Change{Kind: changeStop, Recording: open.ID, Sequence: sequence}), nil
 	}
 	if open == nil && isRecorded {
@@ -151,6 +152,8 @@ func (l *Log) applyChange(c *timeline.Channel, change Change) {
 		r.EndSequence = c.GetNextSequence()
 	case change.Kind == ChangePage:
 		r.applyPage(change.Sequence, change.Page)
+	case change.Kind == ChangeStored:
+		r.StoredSequence = max(r.StoredSequence, min(change.Sequence, r.GetNextSequence()))
 	case change.Kind == ChangeFinish && r.IsIndexed():
 		l.recordings = slices.DeleteFunc(l.recordings, func(r Recording) bool { return r.ID == change.Recording })
 	}

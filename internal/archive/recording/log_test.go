@@ -167,6 +167,41 @@ func TestRecordingWithoutPagesStaysBounded(t *testing.T) {
 	require.Equal(t, r.Pages, o.log.FindRecording(0).Pages)
 }
 
+func TestListedSegmentsNeverChangeWithoutPages(t *testing.T) {
+	o := newOwner(t)
+	listSegments := func(id ID) (pages []PageRef, pending []Segment) {
+		listed := o.log.FindRecording(id).SelectListed()
+		return listed.Pages, listed.Pending
+	}
+	for range 4 {
+		o.saveSegment()
+	}
+	first := *o.log.FindRecording(0)
+	require.Empty(t, first.SelectListed().Pending)
+	o.commit(nil, Change{Kind: ChangeStored, Recording: first.ID, Sequence: 2})
+	o.takeOver()
+	for range 1000 {
+		o.saveSegment()
+	}
+	pages, pending := listSegments(first.ID)
+	require.Empty(t, pages)
+	require.Equal(t, first.Pending[:2], pending)
+	require.Len(t, o.log.ListRecordings(), 2)
+	require.Less(t, len(wire.Append(nil, wire.LatestVersion, &o.log)), 2*MaxPendingSize)
+
+	second := *o.log.FindRecording(0)
+	require.Equal(t, o.log.FindRecording(first.ID).EndSequence, second.FirstSequence)
+	pages, _ = listSegments(second.ID)
+	require.Empty(t, pages, "the run of lost segments still grows")
+	o.commit(nil, Change{Kind: ChangeStored, Recording: second.ID, Sequence: second.GetPendingSequence() + 1})
+	stalePage := PageRef{Count: second.Pages[0].Count + 1, Checksum: 1}
+	o.commit(nil, Change{Kind: ChangePage, Recording: second.ID, Sequence: second.FirstSequence, Page: stalePage})
+	o.saveSegment()
+	pages, pending = listSegments(second.ID)
+	require.Equal(t, second.Pages, pages)
+	require.Equal(t, second.Pending[:1], pending)
+}
+
 func TestLongRecordingContinuesInANewOne(t *testing.T) {
 	o := newOwner(t)
 	for range maxPageCount + 10 {

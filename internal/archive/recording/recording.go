@@ -9,7 +9,8 @@ import (
 )
 
 // MaxPendingSize bounds a recording's part of a snapshot, in bytes. It is about ten minutes of segments, which have
-// expired by then. Only a recording that can store no page at all reaches it.
+// expired by then. Only a recording that can store no page at all reaches it. It then drops its oldest pending
+// segments. If those are listed, it ends instead, and a new recording continues.
 const MaxPendingSize = 64 << 10
 
 // Recording is a run of consecutive segments of one window: first those of Pages, then Pending.
@@ -25,6 +26,8 @@ type Recording struct {
 	Pages         []PageRef
 	// Pending has the complete segments that no page has yet. They do not hold the shard's floor.
 	Pending []Segment
+	// StoredSequence follows the pending segments whose files are all in the archive or the spool.
+	StoredSequence int64
 }
 
 // CodeFields implements wire.Message.
@@ -38,6 +41,7 @@ func (r *Recording) CodeFields(c *wire.Codec) {
 	codeVariants(c, &r.Variants)
 	wire.Slice(c, &r.Pages, (*PageRef).CodeFields)
 	wire.Slice(c, &r.Pending, (*Segment).CodeFields)
+	wire.Int(c, &r.StoredSequence)
 }
 
 // GetPendingSequence returns the sequence number that follows the pages.
@@ -47,6 +51,20 @@ func (r *Recording) GetPendingSequence() int64 {
 
 // GetNextSequence returns the sequence number that follows Pending.
 func (r *Recording) GetNextSequence() int64 { return r.GetPendingSequence() + int64(len(r.Pending)) }
+
+// CountStored returns the number of pending segments before StoredSequence.
+func (r *Recording) CountStored() int { return int(max(0, r.StoredSequence-r.GetPendingSequence())) }
+
+// SelectListed returns the part that playlists list, which only grows. It lacks the pending segments
+// that may still be lost, and a run of lost ones whose mean duration may still change.
+func (r *Recording) SelectListed() Recording {
+	listed := *r
+	listed.Pending = r.Pending[:r.CountStored()]
+	if last := len(r.Pages) - 1; last >= 0 && r.Pages[last].Checksum == 0 && len(r.Pending) > 0 && len(listed.Pending) == 0 {
+		listed.Pages = r.Pages[:last]
+	}
+	return listed
+}
 
 // IsComplete reports whether the recording gets no further segment.
 func (r *Recording) IsComplete() bool {
@@ -81,7 +99,7 @@ func (r *Recording) collectSegments(c *timeline.Channel, nextSequence int64) {
 	for sequence := r.GetNextSequence(); sequence < nextSequence; sequence++ {
 		r.Pending = append(r.Pending, describeSegment(c, sequence))
 		r.Variants = mergeVariants(r.Variants, listVariants(c))
-		for r.EstimatePendingSize() > MaxPendingSize {
+		for r.EstimatePendingSize() > MaxPendingSize && r.CountStored() == 0 {
 			r.dropOldestPending()
 		}
 	}
@@ -96,12 +114,12 @@ func (r *Recording) dropOldestPending() {
 	r.Pages, r.Pending = append(slices.Clip(r.Pages), lost), r.Pending[1:]
 }
 
-// applyPage adds a page that starts at firstSequence, or replaces the last page with a longer one.
+// applyPage adds a page that starts at firstSequence, or replaces the last stored page with a longer one.
 // Any other page was prepared before segments were dropped, and is ignored.
 func (r *Recording) applyPage(firstSequence int64, page PageRef) {
 	pages, pendingSequence := r.Pages, r.GetPendingSequence()
 	addedCount := firstSequence + int64(page.Count) - pendingSequence
-	if last := len(pages) - 1; last >= 0 && firstSequence == pendingSequence-int64(pages[last].Count) {
+	if last := len(pages) - 1; last >= 0 && pages[last].Checksum != 0 && firstSequence == pendingSequence-int64(pages[last].Count) {
 		pages = pages[:last]
 	} else if firstSequence != pendingSequence {
 		return

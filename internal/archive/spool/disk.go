@@ -27,12 +27,13 @@ const (
 	temporaryPrefix = ".incomplete-"
 	// keySeparator stands for the slashes of a key in a file name. No name of a channel or a rendition has it.
 	keySeparator = "~"
-	// indexReserveDivisor gives the files that say which others exist a share beyond the quota.
-	indexReserveDivisor = 20
+	// classSeparator follows the class, with which a file's name starts.
+	classSeparator = "+"
 )
 
 type fileState struct {
 	size                 int64 // On the disk.
+	class                Class
 	storedAt, verifiedAt time.Time
 	// These are results of describeServers: the one with which the file's writer chose its holders, and the one
 	// with which another copy was last found.
@@ -43,22 +44,22 @@ type fileState struct {
 type putHeader struct {
 	contentSize   int64
 	checksum      uint64
-	isIndex       bool
+	class         Class
 	writerServers string
 }
 
 // disk holds this server's copies.
 type disk struct {
 	directory vfs.Directory
-	getQuota  func() int64
+	getQuota  func() Quota
 	// Reads have their own memory, which a slow viewer may hold.
 	readMemory, writeMemory *semaphore.Weighted
 	maxMemoryBytes          int64
 	directorySyncs          *batch.Group[struct{}, struct{}]
 
-	mutex     sync.Mutex
-	files     map[string]fileState // By key.
-	usedBytes int64                // Includes the writes in progress.
+	mutex sync.Mutex
+	files map[string]fileState // By key.
+	usage usage                // Includes the writes in progress.
 }
 
 func openDisk(options Options) (*disk, error) {
@@ -78,12 +79,16 @@ func openDisk(options Options) (*disk, error) {
 			size, err = file.GetSize()
 			return err
 		}))
-		d.files[strings.ReplaceAll(name, keySeparator, "/")], d.usedBytes = fileState{size: size}, d.usedBytes+size
+		class, key, _ := strings.Cut(strings.ReplaceAll(name, keySeparator, "/"), classSeparator)
+		d.files[key] = fileState{size: size, class: Class(class)}
+		d.usage.addBytes(size, Class(class))
 	}
 	return d, err
 }
 
-func formatFileName(key string) string { return strings.ReplaceAll(key, "/", keySeparator) }
+func formatFileName(key string, class Class) string {
+	return strings.ReplaceAll(string(class)+classSeparator+key, "/", keySeparator)
+}
 
 func computeFileSize(contentSize int64) int64 {
 	return int64(buffer.AlignUp(int(contentSize) + trailerSize))
@@ -119,17 +124,14 @@ func (d *disk) findFile(key string) (fileState, bool) {
 }
 
 // reserveSpace adds size to the used bytes if the quota allows it. A negative size always succeeds.
-func (d *disk) reserveSpace(size int64, isIndex bool) error {
+func (d *disk) reserveSpace(size int64, class Class) error {
 	quota := d.getQuota()
-	if isIndex {
-		quota += quota / indexReserveDivisor
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if size > 0 && d.usedBytes+size > quota {
-		return fmt.Errorf("%w: %d of its %d bytes are used", ErrFull, d.usedBytes, quota)
+	if limit := quota.computeLimit(d.usage, class); size > 0 && d.usage.totalBytes+size > limit {
+		return fmt.Errorf("%w: %d of its %d bytes are used", ErrFull, d.usage.totalBytes, limit)
 	}
-	d.usedBytes += size
+	d.usage.addBytes(size, class)
 	return nil
 }
 
@@ -141,7 +143,7 @@ func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header
 		_, err := io.Copy(io.Discard, body)
 		return err
 	}
-	if err := d.reserveSpace(size, header.isIndex); err != nil {
+	if err := d.reserveSpace(size, header.class); err != nil {
 		return err
 	}
 	temporaryName := temporaryPrefix + rand.Text()
@@ -154,19 +156,19 @@ func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header
 		return d.useFile(temporaryName, func(file vfs.File) error { return errors.Join(file.WriteVectorAt([][]byte{memory}, 0), file.Sync()) })
 	})
 	if err == nil {
-		err = d.directory.Rename(temporaryName, formatFileName(key))
+		err = d.directory.Rename(temporaryName, formatFileName(key, header.class))
 	}
 	if err != nil {
 		_ = d.directory.Remove(temporaryName) // Otherwise the next start removes it.
-		return errors.Join(err, d.reserveSpace(-size, false))
+		return errors.Join(err, d.reserveSpace(-size, header.class))
 	}
 	if _, err := d.directorySyncs.Do(context.WithoutCancel(ctx), struct{}{}); err != nil {
-		return errors.Join(err, d.reserveSpace(-size, false)) // The next start counts the file, if it has survived.
+		return errors.Join(err, d.reserveSpace(-size, header.class)) // The next start counts the file, if it has survived.
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.usedBytes -= d.files[key].size
-	d.files[key] = fileState{size: size, storedAt: time.Now(), writerServers: header.writerServers}
+	d.usage.addBytes(-d.files[key].size, header.class)
+	d.files[key] = fileState{size: size, class: header.class, storedAt: time.Now(), writerServers: header.writerServers}
 	return nil
 }
 
@@ -177,7 +179,7 @@ func (d *disk) readFile(ctx context.Context, key string, use func(content []byte
 		return ErrNotFound
 	}
 	return d.useMemory(ctx, d.readMemory, max(state.size, buffer.Alignment), func(memory []byte) error {
-		err := d.useFile(formatFileName(key), func(file vfs.File) error {
+		err := d.useFile(formatFileName(key, state.class), func(file vfs.File) error {
 			_, err := file.ReadAt(memory, 0)
 			return err
 		})
@@ -196,10 +198,11 @@ func (d *disk) readFile(ctx context.Context, key string, use func(content []byte
 // removeFile needs no sync: a file that returns after a power loss is only uploaded again.
 func (d *disk) removeFile(key string) error {
 	d.mutex.Lock()
-	d.usedBytes -= d.files[key].size
+	state := d.files[key]
+	d.usage.addBytes(-state.size, state.class)
 	delete(d.files, key)
 	d.mutex.Unlock()
-	return d.directory.Remove(formatFileName(key))
+	return d.directory.Remove(formatFileName(key, state.class))
 }
 
 // listKeys returns the keys that isSelected accepts, in an order that differs between calls and servers.

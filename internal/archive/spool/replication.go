@@ -87,7 +87,7 @@ func (s *Spool) checkCopy(ctx context.Context, t target, key string) error {
 	return response.Body.Close()
 }
 
-func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, isIndex bool, servers string) error {
+func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, class Class, servers string) error {
 	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(data)))
 	defer cancel()
 	body := httpapi.NewLentBody(data)
@@ -96,9 +96,7 @@ func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, 
 		request.Body, request.ContentLength = io.NopCloser(body), int64(len(data))
 		request.Header.Set(checksumHeader, strconv.FormatUint(object.ComputeChecksum(data), 16))
 		request.Header.Set(serversHeader, servers)
-		if isIndex {
-			request.Header.Set(indexHeader, "true")
-		}
+		request.Header.Set(classHeader, string(class))
 	})
 	if err != nil {
 		return err
@@ -120,11 +118,10 @@ func addCopies(spread redundancy.Spread, targets []target, add func(target) erro
 	return spread, errs
 }
 
-// Put returns once two hosts have the file, in two zones if possible. A file of an index may exceed
-// the quota a little. The error wraps ErrFull if a server lacked room.
-func (s *Spool) Put(ctx context.Context, key string, data []byte, isIndex bool) error {
+// Put returns once two hosts have the file, in two zones if possible. The error wraps ErrFull if a server lacked room.
+func (s *Spool) Put(ctx context.Context, key string, data []byte, class Class) error {
 	view, _ := s.options.Membership.GetView()
-	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), func(t target) error { return s.putCopy(ctx, t, key, data, isIndex, describeServers(view)) })
+	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), func(t target) error { return s.putCopy(ctx, t, key, data, class, describeServers(view)) })
 	if spread.GetLevel() < redundancy.TwoHosts {
 		return errors.Join(append(errs, errors.New("spool has no copies on two hosts"))...)
 	}
@@ -241,7 +238,8 @@ func (s *Spool) repairFile(ctx context.Context, view *cluster.View, key string, 
 	if spread.GetLevel() == redundancy.Full || !isNeeded(ctx, key) {
 		return spread, nil
 	}
+	state, _ := s.disk.findFile(key)
 	return addCopies(spread, targets, func(t target) error {
-		return s.disk.readFile(ctx, key, func(content []byte) error { return s.putCopy(ctx, t, key, content, false, describeServers(view)) })
+		return s.disk.readFile(ctx, key, func(content []byte) error { return s.putCopy(ctx, t, key, content, state.class, describeServers(view)) })
 	})
 }

@@ -24,7 +24,7 @@ const (
 	routePath      = "/peer/v1/spool/"
 	checksumHeader = "Sparecast-Checksum"
 	serversHeader  = "Sparecast-Servers"
-	indexHeader    = "Sparecast-Index"
+	classHeader    = "Sparecast-Class"
 	// MaxFileSize is the size of the largest file.
 	MaxFileSize = 288 << 20
 )
@@ -39,8 +39,7 @@ var (
 type Options struct {
 	// Directory is closed by Spool.Close.
 	Directory vfs.Directory
-	// GetQuota returns the bytes that this server's copies may take.
-	GetQuota func() int64
+	GetQuota  func() Quota
 	// MaxMemoryBytes bounds the files that are being written, and again those that are being read.
 	MaxMemoryBytes int64
 	Membership     cluster.Membership
@@ -73,11 +72,11 @@ func (s *Spool) Close() error { return s.options.Directory.Close() }
 func (s *Spool) GetUsedBytes() int64 {
 	s.disk.mutex.Lock()
 	defer s.disk.mutex.Unlock()
-	return s.disk.usedBytes
+	return s.disk.usage.totalBytes
 }
 
-// GetQuota returns what this server's copies may take.
-func (s *Spool) GetQuota() int64 { return s.options.GetQuota() }
+// GetQuota returns what this server's copies of media may take.
+func (s *Spool) GetQuota() int64 { return s.options.GetQuota().Bytes }
 
 // ListLocalKeys returns the files of which this server has a copy, in random order.
 func (s *Spool) ListLocalKeys() []string {
@@ -121,7 +120,7 @@ func (s *Spool) servePut(_ http.ResponseWriter, r *http.Request, key string) err
 	if err != nil || r.ContentLength < 0 || r.ContentLength > MaxFileSize {
 		return cmp.Or(err, fmt.Errorf("size is %d bytes, expected 0 to %d", r.ContentLength, MaxFileSize))
 	}
-	return s.disk.writeFile(r.Context(), key, r.Body, putHeader{r.ContentLength, checksum, r.Header[indexHeader] != nil, r.Header.Get(serversHeader)})
+	return s.disk.writeFile(r.Context(), key, r.Body, putHeader{r.ContentLength, checksum, Class(r.Header.Get(classHeader)), r.Header.Get(serversHeader)})
 }
 
 func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request, key string) error {

@@ -39,7 +39,7 @@ func (s *testServer) GetView() (*cluster.View, <-chan struct{}) { return s.view.
 func (s *testServer) open(t *testing.T) {
 	var err error
 	s.Spool, err = Open(Options{
-		Directory: s.disk.Mount(), GetQuota: func() int64 { return testQuota }, MaxMemoryBytes: 1 << 20, Membership: s, Client: s.client, Logger: slog.New(slog.DiscardHandler),
+		Directory: s.disk.Mount(), GetQuota: func() Quota { return Quota{Bytes: testQuota, EvidenceBytes: testQuota / 4} }, MaxMemoryBytes: 1 << 20, Membership: s, Client: s.client, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	routes := http.NewServeMux()
@@ -91,7 +91,7 @@ func listHolders(servers []*testServer, key string) (holders []*testServer) {
 func TestFilesSurvivePowerLossAndAZone(t *testing.T) {
 	testWithServers(t, []string{"a", "a", "a", "a", "a", "b"}, func(t *testing.T, servers []*testServer) {
 		for index := range 10 {
-			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprintf("a/%d/x", index), testContent, false))
+			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprintf("a/%d/x", index), testContent, ClassMedia))
 		}
 		for _, s := range servers[:5] {
 			s.disk = vfstest.NewDisk(1)
@@ -110,17 +110,60 @@ func TestFilesSurvivePowerLossAndAZone(t *testing.T) {
 func TestQuotaLeavesRoomForAnIndex(t *testing.T) {
 	testWithServers(t, []string{"", ""}, func(t *testing.T, servers []*testServer) {
 		for index := range 20 {
-			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprint("a/1/", index), testContent, false))
+			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprint("a/1/", index), testContent, ClassMedia))
 		}
-		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, false), ErrFull)
-		require.NoError(t, servers[0].Put(t.Context(), "a/1/0", testContent, false), "a repetition needs no room")
-		require.NoError(t, servers[0].Put(t.Context(), "a/1/page", testContent, true))
+		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia), ErrFull)
+		require.NoError(t, servers[0].Put(t.Context(), "a/1/0", testContent, ClassMedia), "a repetition needs no room")
+		require.NoError(t, servers[0].Put(t.Context(), "a/1/page", testContent, ClassIndex))
 		for _, key := range servers[0].ListLocalKeys() {
 			require.NoError(t, servers[0].RemoveLocal(key))
 		}
 		require.Zero(t, servers[0].GetUsedBytes())
-		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, false), ErrFull, "one copy is not enough")
+		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia), ErrFull, "one copy is not enough")
 	})
+}
+
+func TestEvidenceHasItsOwnReserve(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		classes        []Class
+		expectedCounts []int
+	}{
+		{name: "evidence last", classes: []Class{ClassMedia, ClassIndex, ClassEvidence}, expectedCounts: []int{20, 1, 5}},
+		{name: "evidence first", classes: []Class{ClassEvidence, ClassMedia}, expectedCounts: []int{26, 0}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			testWithServers(t, []string{"", ""}, func(t *testing.T, servers []*testServer) {
+				for index, class := range test.classes {
+					require.Equal(t, test.expectedCounts[index], fillSpool(t, servers[0], class), "class %q", class)
+				}
+			})
+		})
+	}
+}
+
+func TestEvidenceInItsReserveTakesNoRoomFromMediaAfterARestart(t *testing.T) {
+	testWithServers(t, []string{"", ""}, func(t *testing.T, servers []*testServer) {
+		for index := range 5 {
+			require.NoError(t, servers[0].Put(t.Context(), fmt.Sprint("a/2/", index), testContent, ClassEvidence))
+		}
+		for _, s := range servers {
+			s.disk.LosePower()
+			s.open(t)
+		}
+		require.Equal(t, 20, fillSpool(t, servers[0], ClassMedia))
+		requireContent(t, servers[1], "a/2/4")
+	})
+}
+
+// fillSpool returns the number of files that fit.
+func fillSpool(t *testing.T, s *testServer, class Class) (fileCount int) {
+	for ; ; fileCount++ {
+		if err := s.Put(t.Context(), fmt.Sprint("a/1/", class, fileCount), testContent, class); err != nil {
+			require.ErrorIs(t, err, ErrFull)
+			return fileCount
+		}
+	}
 }
 
 func TestCorruptCopyIsNeverServedAndIsReplaced(t *testing.T) {
@@ -128,7 +171,7 @@ func TestCorruptCopyIsNeverServedAndIsReplaced(t *testing.T) {
 		for _, s := range servers {
 			go s.RunRepair(t.Context(), func(context.Context, string) bool { return true })
 		}
-		require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, false))
+		require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia))
 		time.Sleep(2 * writeGrace)
 		holders := listHolders(servers, testKey)
 		require.Len(t, holders, 2)
