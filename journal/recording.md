@@ -10,7 +10,7 @@ through any one failure, survive an outage of S3, and never delay the live path 
 **The shard's log decides, and uploads are only repeatable side effects.** A recording starts and stops in the commit of a source.
 Its complete segments wait in the committed state, as the names that the live playlist lists. The owner copies each to `CHANNEL/ID/SEQUENCE-TRACK.ts`,
 whose bytes follow from the log, so a paused former owner can only write the same file again. Every 30 s it writes an index page, named by its checksum,
-and adds a record of about 40 bytes to a commit that happens anyway. That record is fenced like any other, and a split carries the state in its snapshot.
+and adds a record of about 40 bytes to the shard's next commit. That record is fenced like any other, and a split carries the state in its snapshot.
 The catalog in etcd is written twice per recording. `recording.ready` is in the commit that removes the recording from the log, after the catalog has it as ready.
 
 ## Options
@@ -22,7 +22,8 @@ Only the rows with figures were built. The others were rejected by reasoning.
 | Where is the progress? | In the log | In S3 with conditional writes: not every server has them, and an outage would stop decisions. In the catalog: a second fence, and a write to every server per page. |
 | Files per segment | One per rendition | One bundle has a fifth of the requests, but offsets that a former owner with another outcome could invalidate. |
 | Index | Pages of an hour, written again as they grow. A successor starts a new one, so it never reads. | A page per commit needs 1,350 reads for 12 hours. One cumulative page needs a read at a takeover, which an outage prevents. |
-| The rewindable playlist | Pages, then the log's waiting segments, read from the live store | Listing only after the upload is not append-only across a takeover without a commit per segment. |
+| The rewindable playlist | Pages, then the waiting segments that the log has as stored. That takes a record of about 25 bytes per segment, and no key. | Listing before the upload was built first, and [changed entries](bugs/full-spool-changes-listed-entries.md). A position in the owner's memory cannot be recovered during an outage. A reserve for listed segments has no bound. |
+| Checksums | A header in each file, with one per 128 KiB | In the index, they would need the log too, and a repeated attempt at evidence may write another MP4 file. A trailer needs a second request. One per file cannot verify a range, or a response before it is sent. |
 | Spool | Files on two hosts, by rendezvous hashing, with the archive's keys. Each holder uploads and repairs its own. | A second `replica` expires by floors, and needs an index of its references. |
 | Clips | Copies, with an MP4 file built once | References are free, but end with their recording, and need a second mechanism for channels without one. |
 | History for clips and bans | In the owner's memory; a successor has what its replay shows, at least the window | In snapshots it would add half to them for every channel. |
@@ -48,12 +49,13 @@ Three servers with TLS, the load tool and SeaweedFS 4.18 shared three cores of a
 | Backup; restore of 30,000 channels and 100,000 recordings; a server's start with them | 0.5; 14; 2 s |
 | Clip of 30; 60; 120 s of 6 Mbit/s with renditions, on S3 | 0.7; 1.0; 1.7 to 2.5 s |
 | From an RTMP publisher's end to `ready` | 4.6 s |
+| Checksums of 3 MB in the CPU's cache (`BenchmarkChecksums`): write; read with its copies | 0.04; 0.21 ms |
 | Replay of ten segments of an unrecorded channel at a takeover (`BenchmarkReplay`) | 58 µs without the history, 100 to 140 µs with it |
 
 The upload adds 3 to 7 ms. At full counts, where a segment costs 34 ms, that would be 10 to 20%; 300 channels of real bytes were not run.
 
 The budget of a quarter rules out the library's default of SHA-256 or MD5 over every byte. A CRC-32C is signed instead. SeaweedFS 4.18 accepts a wrong one,
-so over plain HTTP only TCP protects its uploads. Index pages and spooled files are verified when they are read; media in the archive is not.
+so over plain HTTP only TCP protects its uploads. Every file is [verified when it is read](bugs/archived-media-without-checksum.md).
 
 ## What failed
 

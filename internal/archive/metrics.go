@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	archivedBytes, spooledBytes, lostFiles, purged prometheus.Counter
-	completed                                      map[catalog.Kind]prometheus.Counter
+	archivedBytes, spooledBytes, lostFiles, corruptReads, purged prometheus.Counter
+	completed                                                    map[catalog.Kind]prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -37,9 +37,10 @@ func newMetrics(s *Service) *metrics {
 	}, []string{"kind"})
 	m := &metrics{
 		archivedBytes: written.WithLabelValues("archive"), spooledBytes: written.WithLabelValues("spool"),
-		lostFiles: newCounter("lost_segments_total", "Sources and renditions that expired before they were stored. Each is a gap in a recording."),
-		purged:    newCounter("purged_total", "Recordings, clips and evidence of bans whose files were deleted."),
-		completed: map[catalog.Kind]prometheus.Counter{},
+		lostFiles:    newCounter("lost_segments_total", "Sources and renditions that expired before they were stored. Each is a gap in a recording."),
+		corruptReads: newCounter("corrupt_reads_total", "Reads that failed because a stored file does not match its checksums."),
+		purged:       newCounter("purged_total", "Recordings, clips and evidence of bans whose files were deleted."),
+		completed:    map[catalog.Kind]prometheus.Counter{},
 	}
 	for _, kind := range []catalog.Kind{catalog.KindRecording, catalog.KindClip, catalog.KindEvidence} {
 		m.completed[kind] = completed.WithLabelValues(string(kind))

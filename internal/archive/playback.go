@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
@@ -133,10 +132,7 @@ func (s *Service) openSegment(ctx context.Context, item *catalog.Item, name stri
 	key := formatFileKey(item, sequence, trackName)
 	if isAudio {
 		audio, err := s.extractAudio(ctx, x, sequence)
-		content := &seekableFile{body: io.NopCloser(bytes.NewReader(audio)), size: int64(len(audio)), open: func(offset int64) (io.ReadCloser, error) {
-			return io.NopCloser(bytes.NewReader(audio[offset:])), nil
-		}}
-		return origin.ArchivedFile{Content: content, Size: content.size, ContentType: segmentType, Tag: hls.AudioPrefix + formatTag(key)}, err
+		return origin.ArchivedFile{Content: memoryFile{bytes.NewReader(audio)}, Size: int64(len(audio)), ContentType: segmentType, Tag: hls.AudioPrefix + formatTag(key)}, err
 	} else if liveName := x.findLiveName(sequence, trackName); liveName != "" {
 		return origin.ArchivedFile{LiveName: liveName, Tag: formatTag(key), OpenExpired: func() (origin.ArchivedFile, error) {
 			return s.openStoredFile(ctx, key, segmentType)
@@ -166,46 +162,13 @@ func (s *Service) extractAudio(ctx context.Context, x *index, sequence int64) ([
 func formatTag(key string) string { return strings.ReplaceAll(key, "/", "-") }
 
 func (s *Service) openStoredFile(ctx context.Context, key, contentType string) (origin.ArchivedFile, error) {
-	body, size, err := s.storage.openFile(ctx, key, 0)
+	file, err := s.storage.openFile(ctx, key)
 	if err != nil {
 		return origin.ArchivedFile{}, err
 	}
-	open := func(offset int64) (io.ReadCloser, error) {
-		body, _, err := s.storage.openFile(ctx, key, offset)
-		return body, err
-	}
-	return origin.ArchivedFile{Content: &seekableFile{open: open, body: body, size: size}, Size: size, ContentType: contentType, Tag: formatTag(key)}, nil
+	return origin.ArchivedFile{Content: file, Size: file.size, ContentType: contentType, Tag: formatTag(key)}, nil
 }
 
-// seekableFile sends another request only for a read that does not continue the previous one,
-// or if a response has broken off: the archive and the spool do not wait long for a slow viewer.
-type seekableFile struct {
-	open                     func(offset int64) (io.ReadCloser, error)
-	body                     io.ReadCloser
-	size, offset, bodyOffset int64
-	hasProgressed            bool // Since the last failure.
-}
+type memoryFile struct{ *bytes.Reader }
 
-func (f *seekableFile) Seek(offset int64, whence int) (int64, error) {
-	f.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: f.offset, io.SeekEnd: f.size}[whence]
-	return f.offset, nil
-}
-
-func (f *seekableFile) Read(buffer []byte) (int, error) {
-	if f.offset != f.bodyOffset {
-		body, err := f.open(f.offset)
-		if err != nil {
-			return 0, err
-		}
-		_ = f.body.Close() // Its rest is of no use.
-		f.body, f.bodyOffset = body, f.offset
-	}
-	count, err := f.body.Read(buffer)
-	f.offset, f.bodyOffset, f.hasProgressed = f.offset+int64(count), f.offset+int64(count), f.hasProgressed || count > 0
-	if err != nil && f.offset < f.size && f.hasProgressed {
-		f.bodyOffset, f.hasProgressed, err = -1, false, nil
-	}
-	return count, err
-}
-
-func (f *seekableFile) Close() error { return f.body.Close() }
+func (memoryFile) Close() error { return nil }

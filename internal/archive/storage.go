@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,13 +58,14 @@ func (s *storage) isFull() bool {
 	return !s.isBucketHealthy() && retryAt != nil && monotonic.Now() < *retryAt
 }
 
-func (s *storage) putInBucket(ctx context.Context, key string, data []byte) error {
-	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data))*time.Second/minTransferRate)
+func (s *storage) putInBucket(ctx context.Context, key string, pieces ...[]byte) error {
+	size := bucket.SumSizes(pieces)
+	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(size)*time.Second/minTransferRate)
 	defer cancel()
-	err := s.bucket.Put(putCtx, key, data)
+	err := s.bucket.Put(putCtx, key, pieces...)
 	switch {
 	case err == nil:
-		if s.metrics.archivedBytes.Add(float64(len(data))); s.failure.Swap(nil) != nil {
+		if s.metrics.archivedBytes.Add(float64(size)); s.failure.Swap(nil) != nil {
 			s.logger.Info("requests to the archive succeed again")
 		}
 	case ctx.Err() == nil:
@@ -95,15 +97,16 @@ func selectPutMode(item *catalog.Item, class spool.Class) putMode {
 
 // putFile returns once the bucket or the spool has the file.
 func (s *storage) putFile(ctx context.Context, key string, data []byte, mode putMode) error {
-	if !mode.isLate && s.isBucketHealthy() && s.putInBucket(ctx, key, data) == nil {
+	header := buildFileHeader(key, data)
+	if !mode.isLate && s.isBucketHealthy() && s.putInBucket(ctx, key, header, data) == nil {
 		return nil
 	}
-	err := s.spool.Put(ctx, key, data, mode.class)
+	err := s.spool.Put(ctx, key, slices.Concat(header, data), mode.class)
 	switch {
 	case err == nil:
 		s.metrics.spooledBytes.Add(float64(len(data)))
 	case mode.isLate && s.isBucketHealthy():
-		return s.putInBucket(ctx, key, data)
+		return s.putInBucket(ctx, key, header, data)
 	case errors.Is(err, spool.ErrFull):
 		s.spoolRetryAt.Store(new(monotonic.Now() + fullSpoolDelay))
 	}
@@ -132,9 +135,32 @@ func (f openedFile) Close() error {
 	return f.ReadCloser.Close()
 }
 
-// openFile returns the bytes of a file from offset on, and their number. It asks the bucket last,
+// openFile returns the content that putFile has stored. The error wraps ErrNotFound or errUnavailable.
+func (s *storage) openFile(ctx context.Context, key string) (*verifiedFile, error) {
+	body, size, err := s.openRange(ctx, key, 0)
+	if err != nil {
+		return nil, err
+	}
+	open := func(offset int64) (io.ReadCloser, error) {
+		body, _, err := s.openRange(ctx, key, offset)
+		return body, err
+	}
+	file := &verifiedFile{key: key, stored: &seekableFile{open: open, body: body, size: size}, reportCorruption: s.reportCorruption}
+	if err := file.readStart(); err != nil {
+		_ = file.Close() // Its rest is of no use.
+		return nil, err
+	}
+	return file, nil
+}
+
+func (s *storage) reportCorruption(err error) {
+	s.metrics.corruptReads.Inc()
+	s.logger.Error("reading from the archive failed", "error", err)
+}
+
+// openRange returns the stored bytes of a file from offset on, and their number. It asks the bucket last,
 // where a file may have moved meanwhile. The error wraps ErrNotFound or errUnavailable.
-func (s *storage) openFile(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error) {
+func (s *storage) openRange(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error) {
 	bucketErr := bucket.ErrNotFound
 	openBucket := func() {
 		if body, size, bucketErr = openWithTimeout(ctx, s.bucket.Open, key, offset); bucketErr != nil && !errors.Is(bucketErr, bucket.ErrNotFound) && ctx.Err() == nil {
@@ -180,14 +206,14 @@ func openWithTimeout(ctx context.Context, open func(context.Context, string, int
 func (s *storage) readFile(ctx context.Context, key string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*timing.Session)
 	defer cancel()
-	body, size, err := s.openFile(ctx, key, 0)
+	file, err := s.openFile(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close()
-	data := make([]byte, min(max(size, 0), spool.MaxFileSize))
-	if _, err := io.ReadFull(body, data); err != nil || int64(len(data)) != size {
-		return nil, errUnavailable
+	defer file.Close()
+	data := make([]byte, file.size)
+	if _, err := io.ReadFull(file, data); err != nil {
+		return nil, err
 	}
 	return data, nil
 }

@@ -120,7 +120,7 @@ func TestRecordingsFollowReconnectsAndTheSetting(t *testing.T) {
 		a.publishSegments("reconnect", 3)
 		live := a.listItems(catalog.KindRecording)[0]
 		require.Contains(t, requireStatusEverywhere(a.Cluster, http.StatusOK, "/hls/news/rewind.m3u8"), "\nr~"+live.ID+"/source/filled.m3u8\n")
-		time.Sleep(6 * time.Second)
+		time.Sleep(6500 * time.Millisecond) // The renditions' deadline of 5.5 s, the upload, and its commit.
 		a.requireSources(live, a.saved)
 		a.endBroadcast("reconnect")
 		first := a.waitUntilReady(catalog.KindRecording, 1)[0]
@@ -259,6 +259,28 @@ func TestFullSpoolGivesAMarkedGap(t *testing.T) {
 		require.Equal(t, lostCount, strings.Count(a.fetchOK(getTrackPath(ready, "160p30")), "#EXT-X-GAP\n#EXT-X-SPARECAST-GAP:REASON=archive\n"))
 		_, metrics := a.FetchURL(a.findOwner().URL+"/metrics", time.Second)
 		require.Regexp(t, `\nsparecast_archive_lost_segments_total [1-9]`, metrics)
+	})
+}
+
+func TestCorruptSegmentIsNeitherServedNorClippedNorExported(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 3)()
+		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
+		a.s3.Corrupt(ready.ID + "/1-source.ts")
+		segmentPath := strings.Replace(ready.PlaylistURL, "master.m3u8", "segments/1-source.ts", 1)
+		require.Contains(t, requireStatusEverywhere(a.Cluster, http.StatusNotFound, segmentPath), "corrupt")
+		_, metrics := a.FetchURL(a.Servers[0].URL+"/metrics", time.Second)
+		require.Contains(t, metrics, "\nsparecast_archive_corrupt_reads_total 1\n")
+
+		clip, err := a.Admin.CreateClip(t.Context(), "news", archive.ClipRequest{DurationSeconds: 12, Recording: ready.ID})
+		require.NoError(t, err)
+		require.EqualValues(t, 4, clip.GapSeconds)
+		a.requireSources(clip, []string{a.saved[0], "", a.saved[2]})
+		var export strings.Builder
+		require.Error(t, a.Admin.ExportRecording(t.Context(), ready.ID, "source.ts", &export))
+		require.True(t, a.saved[0] == export.String(), "export has other bytes than the first segment")
 	})
 }
 

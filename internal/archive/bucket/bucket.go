@@ -20,14 +20,22 @@ var ErrNotFound = errors.New("file is not in the archive")
 
 // Bucket is safe for concurrent use. A key has the form DIRECTORY/.../NAME.
 type Bucket interface {
-	// Put returns once the whole file is durable. Whatever its result, it does not read data after it has returned.
-	Put(ctx context.Context, key string, data []byte) error
+	// Put returns once the whole file is durable, which is the concatenation of pieces. Whatever its result, it does not read them after it has returned.
+	Put(ctx context.Context, key string, pieces ...[]byte) error
 	// Open returns the bytes of a file from offset on, and their number.
 	Open(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error)
 	// Check returns nil if the file exists.
 	Check(ctx context.Context, key string) error
 	// DeleteDirectory deletes every file whose key starts with directory + "/".
 	DeleteDirectory(ctx context.Context, directory string) error
+}
+
+// SumSizes returns the size of the file that Put makes of pieces.
+func SumSizes(pieces [][]byte) (size int64) {
+	for _, piece := range pieces {
+		size += int64(len(piece))
+	}
+	return size
 }
 
 // Location is a parsed archive URL.

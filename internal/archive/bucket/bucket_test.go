@@ -38,7 +38,7 @@ func requireContract(t *testing.T, b Bucket) {
 		require.True(t, size == int64(len(expected)) && bytes.Equal(expected, data), "%s from offset %d has %d bytes, or others", key, offset, size)
 	}
 	for _, key := range []string{"a.b/1/0-source.ts", "a.b/1/0-source.ts", "a.b/1/1-source.ts", "a.b/10/0-source.ts"} {
-		require.NoError(t, b.Put(ctx, key, content))
+		require.NoError(t, b.Put(ctx, key, content[:1], content[1:]))
 	}
 	require.NoError(t, b.Check(ctx, "a.b/1/0-source.ts"))
 	requireContent("a.b/1/0-source.ts", 0, content)
@@ -101,8 +101,8 @@ func (b retryingBucket) repeatRequest(send func() error) (err error) {
 	return err
 }
 
-func (b retryingBucket) Put(ctx context.Context, key string, data []byte) error {
-	return b.repeatRequest(func() error { return b.Bucket.Put(ctx, key, data) })
+func (b retryingBucket) Put(ctx context.Context, key string, pieces ...[]byte) error {
+	return b.repeatRequest(func() error { return b.Bucket.Put(ctx, key, pieces...) })
 }
 
 func (b retryingBucket) Check(ctx context.Context, key string) error {

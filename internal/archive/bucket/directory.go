@@ -81,8 +81,8 @@ func (b *directoryBucket) createDirectory(key string) error {
 	return syncDirectory(b.getPath(path.Dir(key)))
 }
 
-func (b *directoryBucket) Put(ctx context.Context, key string, data []byte) error {
-	body := httpapi.NewLentBody(data)
+func (b *directoryBucket) Put(ctx context.Context, key string, pieces ...[]byte) error {
+	body := httpapi.NewLentBody(pieces...)
 	defer body.Revoke()
 	return b.runOperation(ctx, func() error {
 		if err := b.createDirectory(path.Dir(key)); err != nil {

@@ -76,11 +76,15 @@ func (b *s3Bucket) convertError(operation, key string, err error) error {
 }
 
 // Put signs a CRC-32C of the content. SHA-256 or MD5 would cost more CPU time than the rest of the upload.
-func (b *s3Bucket) Put(ctx context.Context, key string, data []byte) error {
-	body := httpapi.NewLentBody(data)
+func (b *s3Bucket) Put(ctx context.Context, key string, pieces ...[]byte) error {
+	body := httpapi.NewLentBody(pieces...)
 	defer body.Revoke()
-	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli)))
-	_, err := b.client.PutObject(ctx, b.location.Bucket, b.getObjectName(key), body, int64(len(data)), "", "", minio.PutObjectOptions{
+	var crc uint32
+	for _, piece := range pieces {
+		crc = crc32.Update(crc, castagnoli, piece)
+	}
+	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
+	_, err := b.client.PutObject(ctx, b.location.Bucket, b.getObjectName(key), body, SumSizes(pieces), "", "", minio.PutObjectOptions{
 		DisableContentSha256: true, UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): checksum},
 	})
 	return b.convertError("PUT", key, err)

@@ -206,6 +206,8 @@ func (c *Client) ExportRecording(ctx context.Context, id, fileName string, outpu
 	if response.StatusCode != http.StatusOK {
 		return httpapi.ReadError(response)
 	}
-	_, err = io.Copy(output, response.Body)
+	if _, err = io.Copy(output, response.Body); errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the export is incomplete, because the server failed or a file of the archive is corrupt or unavailable: %w", err)
+	}
 	return err
 }

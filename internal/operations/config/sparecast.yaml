@@ -65,6 +65,7 @@ latency_mode: standard
 master_lists_gaps: false
 # If true, listen.http serves video and /metrics without the origin secret. init writes true, so that a new cluster plays
 # without an edge. Turn it off once viewers use the edge, or anyone who reaches that port can bypass it.
+# The default is false, so that a cluster whose configuration has an origin secret stays closed (journal/live-settings.md).
 allow_direct_playback: false
 
 # The servers that run an etcd member: 3 or 5 (1 tolerates no failure; at most 7). Required.
@@ -115,6 +116,7 @@ archive:
   retention_days: 30
   # This server's disk space for what the archive cannot take, out of that for segments, and at most half of it.
   # 0 is enough for five minutes of a tenth of the channels that the disk admits: a fifth with the default retention.
+  # The evidence of bans may take a further twentieth of the space.
   spool_limit: 0
 
 # Limits of this server. Requests above them are refused.

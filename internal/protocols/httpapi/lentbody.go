@@ -1,8 +1,9 @@
 package httpapi
 
 import (
-	"bytes"
 	"errors"
+	"net"
+	"slices"
 	"sync"
 )
 
@@ -11,11 +12,13 @@ var errRevoked = errors.New("body was read after its request had ended")
 // LentBody reads memory that its owner will reuse. A transport may go on reading a request's body after the call has returned.
 type LentBody struct {
 	mutex  sync.Mutex
-	reader *bytes.Reader // Nil after Revoke.
+	reader *net.Buffers // Nil after Revoke.
 }
 
-// NewLentBody returns a body that reads data until Revoke.
-func NewLentBody(data []byte) *LentBody { return &LentBody{reader: bytes.NewReader(data)} }
+// NewLentBody returns a body that reads pieces in order until Revoke.
+func NewLentBody(pieces ...[]byte) *LentBody {
+	return &LentBody{reader: new(net.Buffers(slices.Clone(pieces)))}
+}
 
 func (b *LentBody) Read(buffer []byte) (int, error) {
 	b.mutex.Lock()

@@ -58,6 +58,17 @@ func (m *Memory) ListKeys(text string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.files)), func(key string) bool { return !strings.Contains(key, text) })
 }
 
+// Corrupt inverts the last byte of the files whose keys contain text.
+func (m *Memory) Corrupt(text string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key, content := range m.files {
+		if strings.Contains(key, text) {
+			m.files[key] = append(slices.Clone(content[:len(content)-1]), ^content[len(content)-1])
+		}
+	}
+}
+
 func formatChecksum(body []byte) string { return minio.ChecksumCRC32C.ChecksumBytes(body).Encoded() }
 
 func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
