@@ -25,3 +25,18 @@ test('measurePlayback reports the longest step of either clock', () => {
     assert.equal(measurePlayback({frames, errors: [], endTime: frames[2].time}).longestStepSeconds, 3);
   }
 });
+
+test('measurePlayback with countsOnlyUnderruns reports only the delays and skips at the end of the buffer', () => {
+  for (const {bufferEnd, next, expected} of [
+    {bufferEnd: 9, next: {time: 3, mediaTime: 1.125}, expected: {stallSeconds: 0, skippedSeconds: 0}},
+    {bufferEnd: 9, next: {time: 1.125, mediaTime: 3}, expected: {stallSeconds: 0, skippedSeconds: 0}},
+    {bufferEnd: 1.25, next: {time: 3, mediaTime: 1.125}, expected: {stallSeconds: 2, skippedSeconds: 0}},
+    {bufferEnd: 1.25, next: {time: 1.125, mediaTime: 3}, expected: {stallSeconds: 0, skippedSeconds: 2}},
+    {bufferEnd: undefined, next: {time: 3, mediaTime: 1.125}, expected: {stallSeconds: 2, skippedSeconds: 0}},
+  ]) {
+    const frames = [{time: 1, mediaTime: 1, bufferEnd}, next];
+    const startFrames = Array.from({length: 8}, (_, index) => ({time: index / 8, mediaTime: index / 8}));
+    const {stallSeconds, skippedSeconds} = measurePlayback({frames: [...startFrames, ...frames], errors: [], endTime: next.time}, {countsOnlyUnderruns: true});
+    assert.deepEqual({stallSeconds, skippedSeconds}, expected);
+  }
+});

@@ -1,5 +1,6 @@
 // Real players watch a real cluster through faults. CASES (a regular expression) and PLAYERS (a
 // comma-separated list) select a part of the matrix; PARALLEL_CASES sets how many run at once.
+// STALLS=underruns is for a busy machine: a browser's late frames then count only if its buffer had run out.
 import assert from 'node:assert/strict';
 import {availableParallelism} from 'node:os';
 import test from 'node:test';

@@ -15,6 +15,7 @@ const programPlayers = {
 const cappablePlayers = ['hls.js', 'shaka', 'video.js'];
 const allPlayers = [...Object.keys(programPlayers), ...cappablePlayers, 'native']; // Programs start at once, and pages one by one.
 const selectedPlayers = process.env.PLAYERS?.split(',') ?? allPlayers;
+const measureOptions = {countsOnlyUnderruns: process.env.STALLS === 'underruns'};
 
 /**
  * On loopback, a player that is left alone ("auto") ends on the source, which is never shed. So each
@@ -47,8 +48,8 @@ export class Audience {
   measure() {
     return Promise.all(this.viewers.map(async ({name, mode, markedTime, readRecording}) => {
       const recording = await readRecording();
-      const later = measurePlayback({...recording, frames: recording.frames.filter(({time}) => time >= markedTime)});
-      return {name, mode, ...measurePlayback(recording), laterStallSeconds: later.stallSeconds};
+      const later = measurePlayback({...recording, frames: recording.frames.filter(({time}) => time >= markedTime)}, measureOptions);
+      return {name, mode, ...measurePlayback(recording, measureOptions), laterStallSeconds: later.stallSeconds};
     }));
   }
 

@@ -25,8 +25,10 @@ await new Promise((resolve) => pageServer.listen(0, '127.0.0.1', resolve).unref(
 async function playInPage({kind, url, maxHeight, startsLate}) {
   const video = document.querySelector('video');
   const recording = window.recording = {frames: [], errors: []};
+  const listRanges = ({buffered} = video) => Array.from({length: buffered.length}, (_, index) => [buffered.start(index), buffered.end(index)]);
   const recordFrame = (_, {mediaTime, height}) => {
-    if (!video.paused) recording.frames.push({time: performance.now() / 1000, mediaTime, height});
+    const bufferEnd = listRanges().findLast(([start]) => start <= mediaTime)?.[1];
+    if (!video.paused) recording.frames.push({time: performance.now() / 1000, mediaTime, height, bufferEnd});
     video.requestVideoFrameCallback(recordFrame);
   };
   video.requestVideoFrameCallback(recordFrame);
@@ -34,7 +36,7 @@ async function playInPage({kind, url, maxHeight, startsLate}) {
   video.addEventListener('ended', () => recording.errors.push('playback ended'));
   for (const name of ['waiting', 'seeking', 'resize', 'playing']) {
     video.addEventListener(name, () => {
-      const ranges = Array.from({length: video.buffered.length}, (_, index) => `${video.buffered.start(index).toFixed(2)}-${video.buffered.end(index).toFixed(2)}`);
+      const ranges = listRanges().map(([start, end]) => `${start.toFixed(2)}-${end.toFixed(2)}`);
       console.log(`${name} at ${video.currentTime.toFixed(2)}, height ${video.videoHeight}, buffered ${ranges}`);
     });
   }

@@ -1,5 +1,6 @@
 // A cluster of real processes with one channel, driven through the commands and the HTTP API.
-import {existsSync, readFileSync, rmSync} from 'node:fs';
+import {cpSync, existsSync, mkdtempSync, readFileSync, rmSync} from 'node:fs';
+import {tmpdir} from 'node:os';
 import {join} from 'node:path';
 import {fileURLToPath} from 'node:url';
 import {killProcess, listChildren, sendSignal, startProcess, waitUntil} from './processes.js';
@@ -20,7 +21,7 @@ export class Cluster {
 
   constructor(directory) {
     this.directory = directory;
-    this.dataDirectory = join(directory, 'cluster');
+    this.dataDirectory = mkdtempSync(join(tmpdir(), 'sparecast-players-'));
   }
 
   async start(devArguments, channelFields) {
@@ -179,11 +180,13 @@ export class Cluster {
     return this.startChild('broadcaster', ['sh', '-c', script, path, audioStartSeconds, this.streamKey, `${server.url}/v1/ingest/${channelName}`]);
   }
 
-  /** Stops all processes and deletes the servers' data. The logs remain. */
+  /** Stops all processes and deletes the servers' data. Their logs move to the case's directory. */
   async stop() {
     clearInterval(this.recorder);
     this.dev?.kill('SIGTERM');
     await Promise.all(this.children.map((child) => child === this.dev ? child.exited : killProcess(child)));
     this.serverDirectories?.forEach((directory) => rmSync(directory, {recursive: true, force: true}));
+    cpSync(this.dataDirectory, join(this.directory, 'cluster'), {recursive: true});
+    rmSync(this.dataDirectory, {recursive: true});
   }
 }
