@@ -50,6 +50,7 @@ test-install: dist
 	cd dist/root/usr/share/doc/sparecast/docs && grep -ohP '\]\(\K[^):#]+(?=[)#])' *.md | xargs ls -d > /dev/null
 	PATH="$$PWD/dist/root/usr/bin:$$PATH" test/install/run-main-job
 	$(if $(HAS_LIBAV),dist/root/usr/bin/sparecast-encoder version)
+	rm -rf dist/root
 
 test/players/node_modules: test/players/package-lock.json
 	npm ci --prefix test/players
