@@ -20,8 +20,15 @@ build-encoder:
 demo: build
 	bin/sparecast dev --demo-shedding
 
+# These packages test sockets and processes whose timeouts run in real time, so they do not run beside packages that
+# saturate the CPUs. Each of the busy ones saturates them by itself. See journal/flaky-tests.md.
+BUSY_REAL_TIME_PACKAGES = ./internal/cluster/etcd ./internal/encoding/ffmpeg ./internal/ingest
+IDLE_REAL_TIME_PACKAGES = ./test/integration ./test/edge ./cmd/sparecast ./internal/archive/bucket ./internal/cli \
+	./internal/platform/socket ./internal/protocols/srt ./internal/tools/bench/... ./internal/tools/localcluster
 test:
-	go test ./...
+	go test $(filter-out $(shell go list $(BUSY_REAL_TIME_PACKAGES) $(IDLE_REAL_TIME_PACKAGES)),$(shell go list ./...))
+	go test -p 1 $(BUSY_REAL_TIME_PACKAGES)
+	go test $(IDLE_REAL_TIME_PACKAGES)
 
 # Repeats the tests that encode video with sparecast-encoder in place of the FFmpeg program.
 test-encoder: build-encoder

@@ -42,7 +42,7 @@ func runBench(t *testing.T, arguments ...string) *bench.Result {
 	command := cli.NewRootCommand()
 	command.SetOut(t.Output())
 	command.SetErr(t.Output())
-	command.SetArgs(append([]string{"bench", scenarioPath, "--report", reportPath, "--payload-scale", "0.01", "--parts", "2"}, arguments...))
+	command.SetArgs(append([]string{"bench", scenarioPath, "--report", reportPath, "--payload-scale", "0.01", "--parts", "2", "--allow-lag"}, arguments...))
 	require.NoError(t, command.ExecuteContext(t.Context()))
 
 	data, err := os.ReadFile(reportPath)

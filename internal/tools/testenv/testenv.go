@@ -23,12 +23,19 @@ func RequireProgram(t testing.TB, name string) string {
 	return path
 }
 
-// WaitUntil polls condition until it holds, and fails the test after timeout.
+// WaitUntil polls condition until it holds, and fails the test after timeout. A sleep that ends minPause late
+// or more does not count, because the machine has then paused this process, and probably also what it waits for.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	const pollInterval, minPause = 10 * time.Millisecond, 100 * time.Millisecond
+	for deadline := time.Now().Add(timeout); !condition(); {
+		checkTime := time.Now()
+		if checkTime.After(deadline) {
 			t.Fatalf("timeout after %v: expected that %s", timeout, description)
+		}
+		time.Sleep(pollInterval)
+		if delay := time.Since(checkTime) - pollInterval; delay >= minPause {
+			deadline = deadline.Add(delay)
 		}
 	}
 }
