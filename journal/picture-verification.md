@@ -53,6 +53,8 @@ All runs were on one shared 32 vCPU VM. Wrong timer workers also invert their ve
 
 The machine could not carry 5,000 workers in real time. There the servers were overloaded from the start, and only 2 and 3 of 250 workers were removed: verification needs published results.
 
+In release 0.3.0, a check took 0.55 core-seconds for 1080p60 (`benchmarks/quality`): 2.3% of a worker with one core, and less of a larger one.
+
 ## The discarded branch
 
 This section describes [code that was not merged](discarded-branch.md); "now" means on that branch.
