@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -105,7 +106,8 @@ func (r *loadRun) requirePromises() *bench.Result {
 func (r *loadRun) requireCleanResult(result *bench.Result) {
 	require.NoError(r.t, result.Err())
 	require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
-	require.Zero(r.t, result.LowestGapCount, "channels whose owner did not fail have gaps in the lowest rendition")
+	require.Zero(r.t, result.LowestGapCount, "gaps in the lowest rendition of channels whose owner did not fail; segments with any such gap were saved in the seconds %v",
+		result.ListGapSeconds(media.NewDefaultLadder()[0].Name))
 	require.Less(r.t, result.SourcePublishMsMax, int64(8000))
 }
 

@@ -159,13 +159,8 @@ func (r *Run) RequirePromises() *bench.Result {
 	r.t.Helper()
 	result := r.WaitForResult()
 	require.NoError(r.t, result.Err())
-	var gapSeconds []int
-	for _, row := range result.Timeline {
-		if counts := row.Renditions[r.Servers[0].Config.Ladder[0].Name]; counts.Missed+counts.Shed > 0 {
-			gapSeconds = append(gapSeconds, row.Second)
-		}
-	}
-	require.Zero(r.t, result.LowestGapCount, "gaps in the lowest rendition of channels whose owner did not fail; segments with any such gap were saved in the seconds %v", gapSeconds)
+	require.Zero(r.t, result.LowestGapCount, "gaps in the lowest rendition of channels whose owner did not fail; segments with any such gap were saved in the seconds %v",
+		result.ListGapSeconds(r.Servers[0].Config.Ladder[0].Name))
 	return result
 }
 

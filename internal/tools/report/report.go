@@ -129,6 +129,16 @@ type Row struct {
 	Renditions        map[string]Counts `json:"renditions"`
 }
 
+// ListGapSeconds returns the seconds in which a segment was saved that has a gap in the named rendition.
+func (r *Report) ListGapSeconds(rendition string) (seconds []int) {
+	for _, row := range r.Timeline {
+		if counts := row.Renditions[rendition]; counts.Missed+counts.Shed > 0 {
+			seconds = append(seconds, row.Second)
+		}
+	}
+	return seconds
+}
+
 // WriteJSON writes the report as indented JSON.
 func (r *Report) WriteJSON(output io.Writer) error {
 	encoder := json.NewEncoder(output)
