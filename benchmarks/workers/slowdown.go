@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,7 +35,7 @@ func parseOwnWork(text string) (work OwnWork, err error) {
 	return work, errors.Join(err, pauseErr)
 }
 
-// MeasureSlowdown times the job in pairs, in random order, with the encoders running and suspended. The runs
+// MeasureSlowdown times the job in pairs, in random order, with the worker running and suspended. The runs
 // are too brief for the machine's speed to drift between them, or for the worker to lose its leases.
 func (h *Host) MeasureSlowdown(work OwnWork, pairs *[]Pair) error {
 	for start := time.Now(); time.Since(start) < work.Duration; {
@@ -61,31 +60,23 @@ func (h *Host) timeOwnWork(processCount int, isAlone bool) (time.Duration, error
 	job := exec.CommandContext(h.ctx, "sh", "-ec", strings.Repeat(`head -c 400K "$0" | xz -6 -T1 >/dev/null & `, processCount)+"wait $!; wait", h.program)
 	job.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if isAlone {
-		defer h.suspendEncoders()()
+		defer h.suspendWorker()()
 	}
 	start := time.Now()
 	err := job.Run()
 	return time.Since(start), err
 }
 
-// suspendEncoders also suspends those that start before resume is called.
-func (h *Host) suspendEncoders() (resume func()) {
-	signalEncoders := func(signal syscall.Signal) {
+// suspendWorker suspends the worker before its encoders, which it would otherwise resume after a pause of its own.
+func (h *Host) suspendWorker() (resume func()) {
+	signalAll := func(signal syscall.Signal) {
+		_ = h.worker.Process.Signal(signal) // A process may have exited.
 		for _, pid := range h.machine.ListDescendants(h.worker.Process.Pid) {
-			_ = syscall.Kill(pid, signal) // The process may have exited.
+			_ = syscall.Kill(pid, signal)
 		}
 	}
-	signalEncoders(syscall.SIGSTOP)
-	ctx, cancel := context.WithCancel(h.ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for monotonic.Sleep(ctx, 50*time.Millisecond) {
-			signalEncoders(syscall.SIGSTOP)
-		}
-		signalEncoders(syscall.SIGCONT)
-	}()
-	return func() { cancel(); <-done }
+	signalAll(syscall.SIGSTOP)
+	return func() { signalAll(syscall.SIGCONT) }
 }
 
 func (s hostSet) measureSlowdown(work OwnWork) (pairs []Pair, err error) {

@@ -112,6 +112,9 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 		if err := machine.LowerSessionPriority(); err != nil {
 			options.Logger.Warn("brief work of other sessions competes with the encoders; start the worker with setsid or as a service", "error", err)
 		}
+		pauser := machine.NewPauser()
+		settings.ffmpeg.AddIdleGroup = pauser.AddGroup
+		go pauser.Run(ctx)
 		go machine.GovernSlots(ctx, budget, func(slots int) {
 			options.Logger.Info("host load changed", "slots", slots)
 			role.SetSlots(slots)

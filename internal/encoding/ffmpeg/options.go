@@ -60,6 +60,8 @@ type Options struct {
 	Sandbox sandbox.Policy
 	// KeepsPriority runs FFmpeg at the worker's CPU priority. By default it gets only idle cycles.
 	KeepsPriority bool
+	// AddIdleGroup is called with the process group of each program that has idle priority, and remove after its exit. It is optional.
+	AddIdleGroup func(groupID int) (remove func())
 	// SpareMemory is the bytes that the sources which exceed a slot's memory may use besides, together. 0 sets no limit.
 	SpareMemory int64
 	// Timeout limits one process. It is far above a job's deadline, at which the server cancels the job.

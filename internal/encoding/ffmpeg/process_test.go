@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -79,6 +80,27 @@ func TestCancellationKillsProcess(t *testing.T) {
 	testenv.WaitUntil(t, 30*time.Second, "Encode has returned and the process is gone", func() bool {
 		return isCancelled.Load() && syscall.Kill(pid, 0) != nil
 	})
+}
+
+func TestIdleProcessGroupIsRegisteredUntilItsExit(t *testing.T) {
+	for _, keepsPriority := range []bool{false, true} {
+		var groupIDs, expected []int
+		options := Options{KeepsPriority: keepsPriority, Sandbox: sandbox.Policy{Mode: sandbox.ModeOff}, AddIdleGroup: func(groupID int) func() {
+			groupIDs = append(groupIDs, groupID)
+			return func() { groupIDs = nil }
+		}}
+		command := exec.Command("true")
+		wait, err := options.startProcess(command)
+		require.NoError(t, err)
+		groupID, err := syscall.Getpgid(command.Process.Pid) // It has a group until wait returns.
+		require.NoError(t, err)
+		if !keepsPriority {
+			expected = []int{groupID}
+		}
+		require.Equal(t, expected, groupIDs)
+		require.NoError(t, wait())
+		require.Empty(t, groupIDs)
+	}
 }
 
 func TestProgramReachesOnlyTheFilesThatItsArgumentsName(t *testing.T) {

@@ -75,7 +75,14 @@ func (o *Options) startProcess(command *exec.Cmd) (wait func() error, err error)
 		_, _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL), wait() // Their errors follow from err.
 		return nil, fmt.Errorf("lower its CPU priority: %w", err)
 	}
-	return wait, nil
+	if o.AddIdleGroup == nil {
+		return wait, nil
+	}
+	removeGroup, waitForExit := o.AddIdleGroup(command.Process.Pid), wait
+	return func() error {
+		defer removeGroup()
+		return waitForExit()
+	}, nil
 }
 
 // wasTerminated reports whether the process was ended from outside, for example for lack of memory.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +16,7 @@ const (
 	// clockTick is the unit of CPU times in /proc.
 	clockTick = 10 * time.Millisecond
 	// The columns of /proc/stat.
-	niceIndex, idleIndex, ioWaitIndex, stealIndex = 2, 4, 5, 8
+	userIndex, niceIndex, idleIndex, ioWaitIndex, stealIndex = 1, 2, 4, 5, 8
 )
 
 // Host is the part of a machine that this process's CPU affinity and cgroups allow.
@@ -69,8 +68,7 @@ func (h *Host) computeSpareCores(before, after usage, elapsed time.Duration) flo
 // does not count threads that wait for a quota, and some sandboxes count none.
 func (h *Host) countOtherRunnableThreads(maxCount float64) float64 {
 	ownCount := h.countRunnableThreads("self")
-	fields := readFields(h.root, "proc/stat")
-	totalCount := parseField(fields, slices.Index(fields, "procs_running")+1)
+	totalCount := parseRunnableCount(h.readMachineStat())
 	if totalCount == 0 || h.quota.cores < float64(h.affinity.Count()) {
 		return maxCount
 	}
@@ -82,11 +80,25 @@ func (h *Host) ReadStealTime() time.Duration {
 	return h.sumCPUTimes(stealIndex) / time.Duration(h.affinity.Count())
 }
 
+func (h *Host) readMachineStat() string {
+	data, _ := fs.ReadFile(h.root, "proc/stat") // Open has checked it. After an error no core counts as idle.
+	return string(data)
+}
+
+// parseRunnableCount returns the number of threads that run or wait for a CPU, including the reader.
+func parseRunnableCount(machineStat string) int64 {
+	_, rest, _ := strings.Cut(machineStat, "procs_running")
+	return parseField(strings.Fields(rest), 0)
+}
+
 // sumCPUTimes adds the given columns of /proc/stat for the allowed CPUs.
 func (h *Host) sumCPUTimes(indexes ...int) time.Duration {
-	data, _ := fs.ReadFile(h.root, "proc/stat") // Open has checked it. After an error no core counts as idle.
+	return h.parseCPUTimes(h.readMachineStat(), indexes...)
+}
+
+func (h *Host) parseCPUTimes(machineStat string, indexes ...int) time.Duration {
 	var tickCount int64
-	for line := range strings.Lines(string(data)) {
+	for line := range strings.Lines(machineStat) {
 		name, _, _ := strings.Cut(line, " ")
 		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && h.affinity.IsSet(cpu) {
 			fields := strings.Fields(line)
