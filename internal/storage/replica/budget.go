@@ -39,6 +39,10 @@ var (
 	essentialAllowance = allowance{minCount: 64, share: 0.5}
 )
 
+// busyLinksAllowance is for repair. All holders repair at once, so a minCount of 16 would add a third to the writes of a
+// server with 20 channels, and fill links that were 70% full (journal/full-links.md).
+var busyLinksAllowance = allowance{minCount: 1, share: 0.05}
+
 // budgets counts the recent operations of one server. The zero value has its whole allowances.
 type budgets struct {
 	mutex       sync.Mutex

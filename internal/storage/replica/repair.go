@@ -200,18 +200,26 @@ func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *tar
 	return remaining, err
 }
 
-// waitForBudget limits repair to a share of the useful work while this server's writes are congested or its cores are busy. It returns false if ctx has ended.
+// waitForBudget limits repair to a share of the useful work while that lacks room. It returns false if ctx has ended.
 func (p *repairer) waitForBudget(ctx context.Context) bool {
-	r := p.replica
-	lacksRoom := func() bool {
-		return r.writeHedging[classWrite][priority.Highest].getMeanLatency() > writelatency.Congested || r.options.IsCPUBusy != nil && r.options.IsCPUBusy()
-	}
-	for lacksRoom() && !r.budgets.isIdle() && !r.budgets.trySpend(expenseRepair, sheddableAllowance) {
+	for {
+		limit, isLimited := p.findAllowance()
+		if budgets := &p.replica.budgets; !isLimited || budgets.isIdle() || budgets.trySpend(expenseRepair, limit) {
+			return true
+		}
 		if !monotonic.Sleep(ctx, timing.Poll) {
 			return false
 		}
 	}
-	return true
+}
+
+func (p *repairer) findAllowance() (limit allowance, isLimited bool) {
+	r := p.replica
+	if r.options.AreLinksBusy != nil && r.options.AreLinksBusy() {
+		return busyLinksAllowance, true
+	}
+	isCongested := r.writeHedging[classWrite][priority.Highest].getMeanLatency() > writelatency.Congested
+	return sheddableAllowance, isCongested || r.options.IsCPUBusy != nil && r.options.IsCPUBusy()
 }
 
 func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {

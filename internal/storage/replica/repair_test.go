@@ -214,8 +214,17 @@ func TestConfirmedWritesSurvivePowerLossAndLossOfOneDisk(t *testing.T) {
 }
 
 func TestRepairYieldsToWritesWhileTheCoresAreBusy(t *testing.T) {
+	requireRepairYields(t, 500, func(options *replica.Options, isBusy func() bool) { options.IsCPUBusy = isBusy })
+}
+
+func TestRepairYieldsMoreWhileTheLinksAreBusy(t *testing.T) {
+	requireRepairYields(t, 100, func(options *replica.Options, isBusy func() bool) { options.AreLinksBusy = isBusy })
+}
+
+// requireRepairYields checks that the new holder has fewer than maxObjectCount objects after 5 s of writes, and all once isBusy ends.
+func requireRepairYields(t *testing.T, maxObjectCount int, configure func(options *replica.Options, isBusy func() bool)) {
 	var isBusy atomic.Bool
-	options := replicatest.Options{NodeCount: 3, Configure: func(_ int, options *replica.Options) { options.IsCPUBusy = isBusy.Load }}
+	options := replicatest.Options{NodeCount: 3, Configure: func(_ int, options *replica.Options) { configure(options, isBusy.Load) }}
 	replicatest.Run(t, options, func(t *testing.T, c *replicatest.Cluster) {
 		const objectCount, writeCount = 1000, 50
 		c.Nodes[2].UpdateServer(markDead)
@@ -231,7 +240,7 @@ func TestRepairYieldsToWritesWhileTheCoresAreBusy(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		require.Greater(t, c.Nodes[2].GetStatus().Objects, writeCount)
-		require.Less(t, c.Nodes[2].GetStatus().Objects, objectCount/2)
+		require.Less(t, c.Nodes[2].GetStatus().Objects, maxObjectCount)
 		isBusy.Store(false)
 		waitUntilStored(t, c.Nodes[2], objectCount+writeCount)
 	})

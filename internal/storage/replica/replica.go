@@ -71,6 +71,8 @@ type Options struct {
 	Health               cluster.Health
 	// IsCPUBusy, if set, reports whether this server has no CPU time to spare for repair.
 	IsCPUBusy func() bool
+	// AreLinksBusy, if set, reports whether the links of the whole cluster have little room for repair.
+	AreLinksBusy func() bool
 	// HasLongQueues, if set, reports whether the links are too full for early hedges.
 	HasLongQueues func() bool
 	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
