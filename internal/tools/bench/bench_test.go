@@ -124,8 +124,8 @@ func TestExpectedRefusalsKeepARunValid(t *testing.T) {
 
 func TestDeclaredFaultsAreRecordedInPairs(t *testing.T) {
 	var faults []history.ServerFault
-	handler := newDeclarationHandler([]Server{{"a", "http://a"}}, func(fault history.ServerFault) error {
-		faults = append(faults, fault)
+	handler := newDeclarationHandler([]Server{{"a", "http://a"}, {"c", "http://c"}}, func(declared ...history.ServerFault) error {
+		faults = append(faults, declared...)
 		return nil
 	})
 	for _, step := range []struct {
@@ -136,13 +136,19 @@ func TestDeclaredFaultsAreRecordedInPairs(t *testing.T) {
 		{http.MethodDelete, "/faults/a", http.StatusConflict},
 		{http.MethodPost, "/faults/a?action=pause", http.StatusNoContent},
 		{http.MethodPost, "/faults/a", http.StatusConflict},
+		{http.MethodPost, "/faults/c,a", http.StatusConflict},
 		{http.MethodDelete, "/faults/a", http.StatusNoContent},
+		{http.MethodPost, "/faults/a,b", http.StatusNotFound},
+		{http.MethodPost, "/faults/c,a,c?action=kill", http.StatusNoContent},
 	} {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(step.method, step.path, nil))
 		require.Equal(t, step.expectedStatus, response.Code, step)
 	}
-	require.Equal(t, []history.ServerFault{{Server: "http://a", Action: "pause"}, {Server: "http://a", Action: "pause", IsRecovery: true}}, faults)
+	require.Equal(t, []history.ServerFault{
+		{Server: "http://a", Action: "pause"}, {Server: "http://a", Action: "pause", IsRecovery: true},
+		{Server: "http://a", Action: "kill"}, {Server: "http://c", Action: "kill"},
+	}, faults)
 }
 
 func TestStealWithoutAViolationIsOnlyReported(t *testing.T) {

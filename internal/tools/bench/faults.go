@@ -85,7 +85,7 @@ func (s *serverSelector) releaseServer(index int) {
 func (r *run) scheduleFaults(ctx context.Context, group *errgroup.Group) {
 	if runFaults := r.options.RunFaults; runFaults != nil {
 		group.Go(func() error {
-			return runFaults(ctx, func(fault history.ServerFault) error { return r.recordFault(ctx, fault) })
+			return runFaults(ctx, func(fault history.ServerFault) error { return r.recordFaults(ctx, fault) })
 		})
 	}
 	if listener := r.options.FaultListener; listener != nil {
@@ -111,7 +111,7 @@ func (r *run) runFault(ctx context.Context, event scenario.ServerEvent) error {
 	}
 	server := r.selector.servers[index]
 	fault := history.ServerFault{Server: server.URL, Action: string(event.Action)}
-	if err := r.recordFault(ctx, fault); err != nil {
+	if err := r.recordFaults(ctx, fault); err != nil {
 		return err
 	}
 	r.printf("%s %s (%s)", event.Action, server.Name, event.Target)
@@ -126,10 +126,10 @@ func (r *run) runFault(ctx context.Context, event scenario.ServerEvent) error {
 	}
 	r.selector.releaseServer(index)
 	fault.IsRecovery = true
-	return r.recordFault(ctx, fault)
+	return r.recordFaults(ctx, fault)
 }
 
-func (r *run) recordFault(ctx context.Context, fault history.ServerFault) error {
-	_, err := callParts[part.Empty](ctx, r.parts, part.MethodRecordFault, sendToAll(fault))
+func (r *run) recordFaults(ctx context.Context, faults ...history.ServerFault) error {
+	_, err := callParts[part.Empty](ctx, r.parts, part.MethodRecordFaults, sendToAll(faults))
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/audience"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
@@ -111,17 +112,25 @@ func (p *Part) deleteChannels(ctx context.Context) error {
 
 // markOwnedChannels tells the report which channels are about to lose their owner. A low-latency channel also depends on
 // the server that has the workers for its owner: those rejoin later than a part's deadline allows.
-func (p *Part) markOwnedChannels(serverURL string) error {
+func (p *Part) markOwnedChannels(faults []history.ServerFault) error {
+	if !slices.ContainsFunc(faults, history.ServerFault.IsFailure) {
+		return nil
+	}
+	isFailing := func(server admin.ServerStatus) bool {
+		return slices.ContainsFunc(faults, func(fault history.ServerFault) bool {
+			return fault.IsFailure() && (fault.Server == "" || fault.Server == server.URL)
+		})
+	}
 	return p.callAdmin(func(client *admin.Client) error {
 		status, err := client.GetStatus(p.ctx)
 		if err != nil {
-			return fmt.Errorf("find the shards of %s: %w", serverURL, err)
+			return fmt.Errorf("find the shards of the failing servers: %w", err)
 		}
-		hasWorkers := slices.ContainsFunc(status.Servers, func(server admin.ServerStatus) bool { return server.URL == serverURL && server.WorkerCount > 0 })
+		hasWorkers := slices.ContainsFunc(status.Servers, func(server admin.ServerStatus) bool { return isFailing(server) && server.WorkerCount > 0 })
 		for _, server := range status.Servers {
 			for _, c := range p.channels {
 				losesWorkers := c.planned.HasLowLatency && hasWorkers && server.WorkerCount == 0
-				if (serverURL == "" || server.URL == serverURL || losesWorkers) && slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)) {
+				if (isFailing(server) || losesWorkers) && slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)) {
 					p.accumulator.AddOwnerFailure(c.name, p.clock.Now())
 				}
 			}

@@ -172,15 +172,15 @@ func (p *Part) Exchange(received WorkerEvents, progress *Progress) error {
 	return nil
 }
 
-// RecordFault records a fault that the coordinator is about to inject, or has reverted.
-func (p *Part) RecordFault(fault history.ServerFault, _ *Empty) error {
-	if fault.IsFailure() {
-		if err := p.markOwnedChannels(fault.Server); err != nil {
-			return err
-		}
+// RecordFaults records faults that the coordinator is about to inject together, or has reverted.
+func (p *Part) RecordFaults(faults []history.ServerFault, _ *Empty) error {
+	if err := p.markOwnedChannels(faults); err != nil {
+		return err
 	}
-	fault.Time = p.clock.Now()
-	p.recorder.Record(fault)
+	for _, fault := range faults {
+		fault.Time = p.clock.Now()
+		p.recorder.Record(fault)
+	}
 	for _, c := range p.channels {
 		c.observer.NotifyFault()
 	}

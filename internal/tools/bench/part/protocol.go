@@ -12,15 +12,15 @@ import (
 )
 
 // A part dials the coordinator and then serves net/rpc on that connection. The coordinator calls
-// the methods in the order below; Exchange and RecordFault repeat. No message holds a secret.
+// the methods in the order below; Exchange and RecordFaults repeat. No message holds a secret.
 const (
-	MethodPrepare     = "Part.Prepare"
-	MethodSetChannels = "Part.SetChannels"
-	MethodStart       = "Part.Start"
-	MethodExchange    = "Part.Exchange"
-	MethodRecordFault = "Part.RecordFault"
-	MethodStop        = "Part.Stop"
-	MethodFinish      = "Part.Finish"
+	MethodPrepare      = "Part.Prepare"
+	MethodSetChannels  = "Part.SetChannels"
+	MethodStart        = "Part.Start"
+	MethodExchange     = "Part.Exchange"
+	MethodRecordFaults = "Part.RecordFaults"
+	MethodStop         = "Part.Stop"
+	MethodFinish       = "Part.Finish"
 
 	// ProtocolVersion must be equal in the coordinator and the part.
 	ProtocolVersion = 2
