@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"runtime"
 
@@ -10,11 +11,13 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
 	"github.com/pocket-arena/sparecast/internal/tools/demo"
 )
 
 func newDevCommand() *cobra.Command {
 	var options demo.Options
+	var policy sandbox.Policy
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster with demo channels",
@@ -27,6 +30,17 @@ func newDevCommand() *cobra.Command {
 			}
 			if options.ServerCount == 1 && options.ChannelCount > 0 {
 				return errors.New("--servers is 1, but a segment needs two copies; pass at least 2, or --channels 0")
+			}
+			if err := policy.Validate(); err != nil {
+				return fmt.Errorf("--ffmpeg-sandbox: %w", err)
+			}
+			if options.Encoder == encoder.KindFFmpeg && options.WorkerCount > 0 && policy.Mode == sandbox.ModeRequired {
+				if err := sandbox.CheckKernel(); err != nil {
+					return addSandboxRemedy(err)
+				}
+			}
+			if command.Flags().Changed("ffmpeg-sandbox") {
+				options.WorkerArguments = []string{"--ffmpeg-sandbox", string(policy.Mode)}
 			}
 			// A cluster's encoder cannot change, so each has its own default directory.
 			options.DataDirectory = cmp.Or(options.DataDirectory, filepath.Join("data", options.Encoder))
@@ -45,6 +59,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultBasePort, "first of at most 100 ports; 0 selects free ones")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a configuration key on all servers, as `key=value`; repeatable")
 	flags.BoolVar(&options.CyclesWorkers, "demo-shedding", false, "pause and resume workers periodically, to show shedding and recovery")
+	addSandboxModeFlag(flags, &policy.Mode)
 	_ = command.RegisterFlagCompletionFunc("encoder", completeEncoder) // Fails only for an undefined flag.
 	return command
 }

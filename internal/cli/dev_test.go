@@ -7,10 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDevRefusesDemoChannelsOnOneServer(t *testing.T) {
+func runDevWithoutDirectory(t *testing.T, arguments ...string) error {
 	command := newDevCommand()
 	command.SetOut(io.Discard)
 	command.SetErr(io.Discard)
-	command.SetArgs([]string{"--servers", "1", "--data-dir", "/dev/null/data"})
-	require.ErrorContains(t, command.ExecuteContext(t.Context()), "--servers is 1")
+	command.SetArgs(append(arguments, "--data-dir", "/dev/null/data"))
+	return command.ExecuteContext(t.Context())
+}
+
+func TestDevRefusesDemoChannelsOnOneServer(t *testing.T) {
+	require.ErrorContains(t, runDevWithoutDirectory(t, "--servers", "1"), "--servers is 1")
+}
+
+func TestDevRefusesAnUnknownSandboxMode(t *testing.T) {
+	require.ErrorContains(t, runDevWithoutDirectory(t, "--ffmpeg-sandbox", "none"), `--ffmpeg-sandbox: sandbox mode is "none"`)
 }

@@ -12,9 +12,17 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
 )
 
-func addSandboxFlags(flags *pflag.FlagSet, policy *sandbox.Policy) {
-	flags.StringVar((*string)(&policy.Mode), "ffmpeg-sandbox", string(sandbox.ModeRequired),
+func addSandboxModeFlag(flags *pflag.FlagSet, mode *sandbox.Mode) {
+	flags.StringVar((*string)(mode), "ffmpeg-sandbox", string(sandbox.ModeRequired),
 		"confinement of FFmpeg: required, best-effort (also run without Landlock or seccomp) or off")
+}
+
+func addSandboxRemedy(kernelErr error) error {
+	return fmt.Errorf("%w; enable it, or accept the risk with --ffmpeg-sandbox %s", kernelErr, sandbox.ModeBestEffort)
+}
+
+func addSandboxFlags(flags *pflag.FlagSet, policy *sandbox.Policy) {
+	addSandboxModeFlag(flags, &policy.Mode)
 	// The --ffmpeg-allow flags let a custom FFmpeg build, wrapper or driver run inside the sandbox. They are off because FFmpeg
 	// parses untrusted media, so an exploit gets all that they grant. Set one when the worker's self-test fails for lack of
 	// that path, variable or device, and grant no more than that. See journal/encoder-sandbox.md.
@@ -40,7 +48,7 @@ func (f *workerFlags) checkSandbox(logger *slog.Logger) error {
 		logger.Warn("FFmpeg is only partly confined", "error", kernelErr)
 		return nil
 	case kernelErr != nil:
-		return fmt.Errorf("%w; enable it, or accept the risk with --ffmpeg-sandbox %s", kernelErr, sandbox.ModeBestEffort)
+		return addSandboxRemedy(kernelErr)
 	case f.joinTokenFile == "":
 		return nil
 	}

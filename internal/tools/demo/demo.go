@@ -31,6 +31,7 @@ type Options struct {
 	DataDirectory                          string   // An earlier run's is continued.
 	BasePort                               int      // 0 selects free ports.
 	Overrides                              []string // For all servers; see config.Config.Set.
+	WorkerArguments                        []string // For all workers.
 	// CyclesWorkers pauses and resumes workers periodically, to show shedding and recovery.
 	CyclesWorkers bool
 }
@@ -75,7 +76,7 @@ func Run(ctx context.Context, output io.Writer, options Options) error {
 		return err
 	}
 	defer cluster.Shutdown(stopTimeout)
-	if err := startWorkers(startContext, cluster, options.WorkerCount); err != nil {
+	if err := startWorkers(startContext, cluster, options.WorkerCount, options.WorkerArguments); err != nil {
 		return err
 	}
 	channels, err := createChannels(startContext, cluster.Admin, options)
@@ -130,9 +131,9 @@ func startServers(ctx context.Context, options Options) (*localcluster.Cluster, 
 }
 
 // startWorkers returns once all workers are attached.
-func startWorkers(ctx context.Context, cluster *localcluster.Cluster, workerCount int) error {
+func startWorkers(ctx context.Context, cluster *localcluster.Cluster, workerCount int, arguments []string) error {
 	for range workerCount {
-		if _, err := cluster.AddWorker("--slots", "1"); err != nil {
+		if _, err := cluster.AddWorker(append([]string{"--slots", "1"}, arguments...)...); err != nil {
 			return err
 		}
 	}
