@@ -54,12 +54,16 @@ func dialPOST(t testing.TB, server *testServer) streamClient {
 	}
 }
 
-func connectSRT(address, streamID string) (gosrt.Conn, error) {
+// newSRTConfig describes a caller that neither disconnects nor discards packets when the machine pauses.
+func newSRTConfig(streamID string, latency time.Duration) gosrt.Config {
 	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamID, time.Second // Time for retransmissions on a busy machine.
-	// A pause of the machine must not make the caller disconnect or discard packets.
+	config.StreamId, config.Latency = streamID, latency
 	config.ConnectionTimeout, config.PeerIdleTimeout, config.SendDropDelay = waitTimeout, waitTimeout, waitTimeout
-	return gosrt.Dial("srt", address, config)
+	return config
+}
+
+func connectSRT(address, streamID string) (gosrt.Conn, error) {
+	return gosrt.Dial("srt", address, newSRTConfig(streamID, time.Second))
 }
 
 func dialSRT(t testing.TB, server *testServer) streamClient {

@@ -20,9 +20,7 @@ import (
 func TestSRTLatencyIsNotIdleTime(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, func(options *ingest.Options) { options.IdleTimeout = 3 * time.Second })
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamKey, 5*time.Second
-	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	conn, err := gosrt.Dial("srt", server.srtAddress, newSRTConfig(streamKey, 5*time.Second))
 	require.NoError(t, err)
 	defer conn.Close()
 	for payload := range slices.Chunk(newStream(t, 2, 10), 7*mpegts.PacketSize) {
@@ -62,9 +60,7 @@ func TestPanicEndsOnlyItsPublisher(t *testing.T) {
 func TestReplacedSRTCallerIsDisconnectedBeforeItsLatencyEnds(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, useOwner(t))
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamKey, 8*time.Second
-	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	conn, err := gosrt.Dial("srt", server.srtAddress, newSRTConfig(streamKey, 8*time.Second))
 	require.NoError(t, err)
 	defer conn.Close()
 	newSRTClient(t, server, conn).send(newStream(t, 2, 10))

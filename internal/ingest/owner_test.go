@@ -12,14 +12,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // ownerRouter arbitrates between the publishers with a real timeline.Channel, and passes what that accepts to the backend.
 type ownerRouter struct {
 	ingest.Router
 	t        testing.TB
+	getTime  func() time.Duration // A pause of the test must not look like its publishers' silence.
 	mutex    sync.Mutex
 	log      *timeline.Channel
 	revision int64
@@ -28,13 +29,13 @@ type ownerRouter struct {
 func useOwner(t testing.TB) func(*ingest.Options) {
 	return func(options *ingest.Options) {
 		settings := &timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return time.Minute }}
-		options.Router = &ownerRouter{Router: options.Router, t: t, log: timeline.NewChannel(settings, 1)}
+		options.Router = &ownerRouter{Router: options.Router, t: t, getTime: testenv.StartRunningClock(t, 2*timeline.ReportInterval), log: timeline.NewChannel(settings, 1)}
 	}
 }
 
 func (r *ownerRouter) commit(records []timeline.Record) {
 	r.revision++
-	now := monotonic.Now()
+	now := r.getTime()
 	for _, record := range r.log.Propose(records, now) {
 		assert.NoError(r.t, r.log.Apply(&record, timeline.Commit{Revision: r.revision, SentAt: now, ConfirmedAt: now}))
 	}
@@ -43,7 +44,7 @@ func (r *ownerRouter) commit(records []timeline.Record) {
 func (r *ownerRouter) OpenSession(_ context.Context, _ channel.ID, broadcast, _ string, isTakeover bool, mode channel.LatencyMode) (int64, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	records, err := r.log.ProposeSession(timeline.Session{Broadcast: broadcast, LatencyMode: mode}, isTakeover, monotonic.Now())
+	records, err := r.log.ProposeSession(timeline.Session{Broadcast: broadcast, LatencyMode: mode}, isTakeover, r.getTime())
 	r.commit(records)
 	return r.log.GetEpoch(broadcast), err
 }
@@ -52,7 +53,7 @@ func (r *ownerRouter) ReportSessions(_ context.Context, reports []timeline.Repor
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, report := range reports {
-		rulings = append(rulings, timeline.Ruling{Verdict: r.log.ReportSession(report, monotonic.Now()), NewestEpoch: r.log.GetNewestEpoch()})
+		rulings = append(rulings, timeline.Ruling{Verdict: r.log.ReportSession(report, r.getTime()), NewestEpoch: r.log.GetNewestEpoch()})
 	}
 	return rulings, nil
 }
@@ -60,7 +61,7 @@ func (r *ownerRouter) ReportSessions(_ context.Context, reports []timeline.Repor
 func (r *ownerRouter) AppendSource(ctx context.Context, source timeline.Source) (receipt timeline.Receipt, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	_, records, err := r.log.ProposeSource(source, monotonic.Now(), func([]media.Output, bool) job.Selection { return job.Selection{} })
+	_, records, err := r.log.ProposeSource(source, r.getTime(), func([]media.Output, bool) job.Selection { return job.Selection{} })
 	if err == nil {
 		receipt, err = r.Router.AppendSource(ctx, source)
 	}

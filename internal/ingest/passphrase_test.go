@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	gosrt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
@@ -44,8 +45,8 @@ func startEncryptedServer(t *testing.T) *testServer {
 }
 
 func connectEncryptedSRT(server *testServer, streamID, passphrase string) (gosrt.Conn, error) {
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Passphrase = streamID, passphrase
+	config := newSRTConfig(streamID, time.Second)
+	config.Passphrase = passphrase
 	return gosrt.Dial("srt", server.srtAddress, config)
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -130,9 +131,7 @@ func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 }
 
 func dialSRTWithLatency(t *testing.T, server *testServer, streamID string, latency time.Duration) streamClient {
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamID, latency
-	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	conn, err := gosrt.Dial("srt", server.srtAddress, newSRTConfig(streamID, latency))
 	require.NoError(t, err)
 	return newSRTClient(t, server, conn)
 }
@@ -142,11 +141,14 @@ func TestSRTStreamSendsAndIsSilentRegardlessOfItsLatency(t *testing.T) {
 	t.Parallel()
 	const latency = 8 * time.Second
 	server := startServer(t, useOwner(t))
+	beginning, whole, successorInput := newStream(t, 2, 10), newStream(t, 20, 10), newStream(t, 10, 10)
 	first := dialSRTWithLatency(t, server, streamKey, latency)
-	first.send(newStream(t, 2, 10))
+	first.send(beginning)
 	successor := dialRTMP(t, server)
-	successor.send(newStream(t, 10, 10))
-	for part := range slices.Chunk(newStream(t, 20, 10)[len(newStream(t, 2, 10)):], mpegts.PacketSize) {
+	var sender sync.WaitGroup // The first stream must not be silent while the successor sends.
+	sender.Go(func() { successor.send(successorInput) })
+	defer sender.Wait()
+	for part := range slices.Chunk(whole[len(beginning):], mpegts.PacketSize) {
 		if len(server.getState().saved) > 0 {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/datarhei/gosrt/congestion"
@@ -153,7 +154,13 @@ func TestShutdownOfACallerThatHearsNothingIsNoCleanEnd(t *testing.T) {
 	conn := <-caller.accepted
 	defer conn.Close()
 	var packetCount uint32
-	for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+	// A pause of the test also pauses the acknowledgements, and the tracker's next sample then restarts its period.
+	for start, pauseEnd := time.Now(), time.Now(); !conn.answers.hasCallerTimedOut() || time.Since(pauseEnd) < time.Second/2; {
+		require.Less(t, time.Since(start), time.Minute, "the caller does not count as timed out")
+		sleepStart := time.Now()
+		if time.Sleep(50 * time.Millisecond); time.Since(sleepStart) > 200*time.Millisecond {
+			pauseEnd = time.Now()
+		}
 		caller.send(firstSequence+packetCount, 0xC000_0001, uint32(time.Since(start).Microseconds()), caller.peerSocketID, packetCount)
 		packetCount++
 	}
@@ -161,6 +168,18 @@ func TestShutdownOfACallerThatHearsNothingIsNoCleanEnd(t *testing.T) {
 	received, err := io.ReadAll(conn)
 	require.ErrorIs(t, err, errCallerTimeout)
 	require.Len(t, received, 4*int(packetCount))
+}
+
+func TestCallerCountsAsTimedOutBeforeLibsrtGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var answers answerTracker
+		var acknowledgementCount uint64
+		for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(250 * time.Millisecond) {
+			acknowledgementCount++
+			answers.addSample(acknowledgementCount)
+		}
+		require.True(t, answers.hasCallerTimedOut())
+	})
 }
 
 // As for TCP, the unspecified IPv4 address stands for all addresses.

@@ -11,6 +11,12 @@ import (
 	"time"
 )
 
+const (
+	pollInterval = 10 * time.Millisecond
+	// minPause is the delay of a timer from which this process counts as paused.
+	minPause = 100 * time.Millisecond
+)
+
 // RequireProgram returns the path of an external program. Without it the test is skipped, or fails in CI.
 func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
@@ -27,7 +33,6 @@ func RequireProgram(t testing.TB, name string) string {
 // or more does not count, because the machine has then paused this process, and probably also what it waits for.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
 	t.Helper()
-	const pollInterval, minPause = 10 * time.Millisecond, 100 * time.Millisecond
 	for deadline := time.Now().Add(timeout); !condition(); {
 		checkTime := time.Now()
 		if checkTime.After(deadline) {
