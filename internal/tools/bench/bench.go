@@ -159,9 +159,12 @@ func (r *run) followPlan(ctx context.Context) error {
 
 // exchangeEvents delivers the pending worker events, collects new ones, and returns the progress.
 func (r *run) exchangeEvents(ctx context.Context) (coverage history.Coverage, err error) {
-	outgoing := r.pendingEvents
+	outgoing, startTime := r.pendingEvents, r.clock.Now()
 	replies, err := callParts[part.Progress](ctx, r.parts, part.MethodExchange, func(index int) any { return outgoing[index] })
 	r.pendingEvents = make([]part.WorkerEvents, len(r.parts))
+	for index := range r.pendingEvents {
+		r.pendingEvents[index].Watermark.Time = startTime
+	}
 	for _, reply := range replies {
 		coverage.Add(reply.Coverage)
 		if len(reply.Errors) > 0 {

@@ -13,6 +13,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -34,6 +35,9 @@ const (
 	// deliveryAllowance is how long a response may take from the server to the recorder. It matters
 	// only if a pending request is the sole evidence that an entry was late.
 	deliveryAllowance = 500 * time.Millisecond
+
+	// maxWatermarkLag is the part of settleDelay in which the workers' events may be in transit. A longer transit postpones the settlement.
+	maxWatermarkLag = 5 * time.Second
 
 	stripeCount   = 256
 	sweepInterval = 5 * time.Second
@@ -57,6 +61,7 @@ type Checker struct {
 	violations    violationLog
 	faults        faultLog
 	shedding      shedLog
+	watermark     atomic.Int64 // The latest history.Watermark.
 }
 
 // stripe holds the channels whose names hash to it.
@@ -83,6 +88,7 @@ func New(options Options) (*Checker, error) {
 	for index := range c.stripes {
 		c.stripes[index].channels = map[string]*channel{}
 	}
+	c.watermark.Store(int64(endOfRun - maxWatermarkLag))
 	c.shedding.steps = listBoundarySteps(len(options.Ladder))
 	c.shedding.boundaries = newBoundaries(len(c.shedding.steps))
 	return c, nil
@@ -114,6 +120,8 @@ func (c *Checker) Record(event history.Event) {
 		c.updateChannel(event.Channel, 0, func(ch *channel) { ch.checkRecordings(&event) })
 	case history.ServerFault:
 		c.faults.add(event)
+	case history.Watermark:
+		c.watermark.Store(int64(event.Time))
 	}
 }
 
@@ -165,7 +173,7 @@ func (c *Checker) updateChannel(name string, now time.Duration, update func(*cha
 		s.channels[name] = ch
 	}
 	update(ch)
-	if now >= s.nextSweepAt {
+	if now = min(now, time.Duration(c.watermark.Load())+maxWatermarkLag); now >= s.nextSweepAt {
 		s.nextSweepAt = now + sweepInterval
 		for _, ch := range s.channels {
 			ch.settleSegments(now)

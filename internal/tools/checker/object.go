@@ -77,10 +77,10 @@ func (ch *channel) checkObjects(s *segment) {
 	}
 }
 
-func (ch *channel) checkAvailability(s *segment, index int, o *object, uploadedAt, listedAt time.Duration) {
-	if denial := o.failure.denial; denial != nil && denial.End < uploadedAt+minAvailability {
+func (ch *channel) checkAvailability(s *segment, index int, o *object, uploadStart, listedAt time.Duration) {
+	if denial := o.failure.denial; denial != nil && denial.End < uploadStart+minAvailability {
 		ch.reportViolation(objectMissing, index, s.sequence, denial.End,
-			"%s answered %d for %s, which was listed by %v", denial.Server, denial.Status, denial.Path, listedAt)
+			"%s answered %d for %s, which was uploaded from %v and listed by %v", denial.Server, denial.Status, denial.Path, uploadStart, listedAt)
 	} else if !o.isRead && o.failure.latestStart-o.failure.firstEnd > promiseLimit {
 		ch.reportViolation(objectUnread, index, s.sequence, o.failure.latestStart,
 			"healthy servers failed every fetch from %v to %v", o.failure.firstEnd, o.failure.latestStart)

@@ -42,7 +42,8 @@ type uploadKey struct {
 type uploadedParts struct {
 	parts []history.UploadedPart
 	// uploadedAt has the end of each part's first attempt, and prefixes the segment as each open attempt had it.
-	uploadedAt []time.Duration
+	uploadedAt  []time.Duration
+	firstStarts []time.Duration // Of each part's first attempt.
 	// savedBy has the end of each part's first acknowledgement.
 	savedBy  []time.Duration
 	prefixes []*upload
@@ -75,6 +76,7 @@ func (ch *channel) addPartUpload(attempt *history.Upload) {
 	}
 	for len(u.parts) < len(attempt.Parts) {
 		u.parts, u.uploadedAt = append(u.parts, attempt.Parts[len(u.parts)]), append(u.uploadedAt, uploadedAt)
+		u.firstStarts = append(u.firstStarts, attempt.Start)
 	}
 	for attempt.IsAcknowledged() && len(u.savedBy) < len(attempt.Parts) {
 		u.savedBy = append(u.savedBy, attempt.End)
@@ -240,7 +242,7 @@ func (ch *channel) checkParts(s *segment) {
 		}
 		o := ch.objects[part.pathHash]
 		if o != nil && o.failure != nil {
-			ch.checkAvailability(s, sourceIndex, o, uploadedAt, part.listedAt)
+			ch.checkAvailability(s, sourceIndex, o, uploaded.firstStarts[index], part.listedAt)
 		}
 		if (part.duration-expected.Duration).Abs() > durationTolerance || o != nil && o.isRead && (o.hash != expected.Hash || o.size != expected.Size) {
 			ch.reportViolation(sourceBytes, sourceIndex, s.sequence, part.listedAt, "part %d has another duration or other bytes than that of %s", index, s.describeUpload())

@@ -74,7 +74,7 @@ func (ch *channel) identifyParts(s *segment, index int, uploaded *uploadedParts)
 		}
 		o := ch.objects[part.pathHash]
 		if o != nil && o.failure != nil {
-			ch.checkAvailability(s, index, o, uploaded.uploadedAt[partIndex], part.listedAt)
+			ch.checkAvailability(s, index, o, uploaded.firstStarts[partIndex], part.listedAt)
 		}
 		if o == nil || !o.isRead {
 			continue

@@ -167,6 +167,22 @@ func TestHistoriesWithPartsInEveryVariant(t *testing.T) {
 	}
 }
 
+func TestSettlementWaitsForWorkerEventsInTransit(t *testing.T) {
+	var ownEvents, workerEvents []history.Event
+	for _, event := range new(variantModel).recordEvents() {
+		if _, isResult := event.(history.ResultUpload); isResult {
+			workerEvents = append(workerEvents, event)
+		} else {
+			ownEvents = append(ownEvents, event)
+		}
+	}
+	ownEvents = append(ownEvents, history.BroadcastEnd{Channel: "c", Broadcast: "other", Time: 2 * settleDelay})
+	requireKinds(t, "object_wrong", checkEvents(t, slices.Concat(ownEvents, workerEvents)))
+	ownEvents = slices.Insert(ownEvents, 0, history.Event(history.Watermark{}))
+	requireKinds(t, "", checkEvents(t, slices.Concat(ownEvents, workerEvents)))
+	requireKinds(t, "object_wrong", checkEvents(t, ownEvents))
+}
+
 func TestRenditionHasNoPartsOfASourceWithoutThem(t *testing.T) {
 	removeSourceParts := combineEdits(
 		editEvents(func(u *history.Upload) { u.Parts = nil }),

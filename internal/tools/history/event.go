@@ -156,6 +156,10 @@ func (f ServerFault) IsFailure() bool {
 	return !f.IsRecovery && f.Action != "drain" && f.Action != "restart" && f.Action != "removal"
 }
 
+// Watermark states that every JobStart and ResultUpload that ended before Time is in the history, and that later ones may
+// still be in transit from other processes. A history without it has each of them at once.
+type Watermark struct{ Time time.Duration }
+
 // WorkerFault is recorded at the end of a worker that had wrong pictures, or that the cluster removed.
 type WorkerFault struct {
 	Worker    string
@@ -179,6 +183,7 @@ const (
 	kindWorkerFault
 	kindViewerPlayback
 	kindRecordingList
+	kindWatermark
 )
 
 func (Upload) getKind() byte           { return kindUpload }
@@ -189,5 +194,6 @@ func (JobStart) getKind() byte         { return kindJobStart }
 func (ResultUpload) getKind() byte     { return kindResultUpload }
 func (ViewerStall) getKind() byte      { return kindViewerStall }
 func (ServerFault) getKind() byte      { return kindServerFault }
+func (Watermark) getKind() byte        { return kindWatermark }
 func (WorkerFault) getKind() byte      { return kindWorkerFault }
 func (ViewerPlayback) getKind() byte   { return kindViewerPlayback }

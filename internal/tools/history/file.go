@@ -60,6 +60,7 @@ var decodersByKind = map[byte]func(*gob.Decoder) (Event, error){
 	kindViewerPlayback:   decodeEvent[ViewerPlayback],
 	kindServerFault:      decodeEvent[ServerFault],
 	kindRecordingList:    decodeEvent[RecordingList],
+	kindWatermark:        decodeEvent[Watermark],
 	kindWorkerFault:      decodeEvent[WorkerFault],
 }
 

@@ -19,6 +19,7 @@ func TestReplay(t *testing.T) {
 		PlaylistResponse{Channel: "a", Body: []byte("#EXTM3U\n")},
 		ObjectFetch{Path: "/hls/a/0.ts", Claim: Claim{Width: 2}},
 		JobStart{Sequence: 3},
+		Watermark{Time: 4},
 		ResultUpload{Status: 410},
 		ViewerStall{Weight: 2.5},
 		ServerFault{Server: "b", IsRecovery: true},
@@ -33,6 +34,6 @@ func TestReplay(t *testing.T) {
 	var replayed eventList
 	require.NoError(t, Replay(bytes.NewReader(file.Bytes()), &replayed))
 	require.Equal(t, events, replayed)
-	require.ErrorContains(t, Replay(bytes.NewReader(file.Bytes()[:file.Len()-1]), &replayed), "event 7")
+	require.ErrorContains(t, Replay(bytes.NewReader(file.Bytes()[:file.Len()-1]), &replayed), "event 8")
 	require.ErrorContains(t, Replay(strings.NewReader("sparecast history 2\n"), &replayed), "expected")
 }

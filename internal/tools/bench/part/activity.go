@@ -92,5 +92,6 @@ func (l *activityLog) exchange(received WorkerEvents) Activity {
 	for _, event := range received.ResultUploads {
 		l.recorder.Record(event)
 	}
+	l.recorder.Record(received.Watermark)
 	return activity
 }

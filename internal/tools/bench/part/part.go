@@ -151,6 +151,7 @@ func (p *Part) openRecorders() (err error) {
 	}
 	p.activity = activityLog{assignment: &p.assignment, clock: p.clock, recorder: p.recorder}
 	p.activity.takeActivity()
+	p.recorder.Record(history.Watermark{})
 	return nil
 }
 

@@ -28,8 +28,8 @@ func TestWorkerEventsGoToThePartOfTheirChannel(t *testing.T) {
 	log.addUpload(worker.Upload{Job: job.ID{Channel: 2, Rendition: 3}, Checksum: 9, Status: 410})
 
 	received := history.ResultUpload{Channel: "own", Rendition: "360p30", Status: 201}
-	activity := log.exchange(WorkerEvents{ResultUploads: []history.ResultUpload{received}})
-	require.Equal(t, eventList{history.JobStart{Channel: "own", Rendition: "160p30", Sequence: 5}, received}, recorded)
+	activity := log.exchange(WorkerEvents{ResultUploads: []history.ResultUpload{received}, Watermark: history.Watermark{Time: 7}})
+	require.Equal(t, eventList{history.JobStart{Channel: "own", Rendition: "160p30", Sequence: 5}, received, history.Watermark{Time: 7}}, recorded)
 	require.Equal(t, []WorkerEvents{{}, {ResultUploads: []history.ResultUpload{{Channel: "other", Rendition: "720p60", Hash: 9, Status: 410}}}}, activity.EventsByPart)
 	require.Equal(t, map[string]int{"a": 2}, activity.JobsByServer)
 }

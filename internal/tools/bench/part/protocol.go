@@ -23,7 +23,7 @@ const (
 	MethodFinish       = "Part.Finish"
 
 	// ProtocolVersion must be equal in the coordinator and the part.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 )
 
 // TailDuration is how long a part observes after the end of the plan, so that it sees every
@@ -76,6 +76,7 @@ type ChannelDirectory map[channel.ID]ChannelLocation
 type WorkerEvents struct {
 	JobStarts     []history.JobStart
 	ResultUploads []history.ResultUpload
+	Watermark     history.Watermark // Only in the argument of Exchange.
 }
 
 // Append adds the events of other.
