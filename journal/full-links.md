@@ -51,6 +51,23 @@ So while half of a busy server's probes wait, it hedges copies only after 1 s, f
 
 That is weak evidence by itself. On separate machines with links 70% full, it took `capacity_share` from 0.62 to 0.89 and the violations from 120 to 25, but those were single runs on different VMs.
 
+## Repair
+
+After a server's failure all holders repair at once, and each had an allowance of 16 operations plus a tenth of its useful ones. With 21 channels that is a third of its writes.
+In virtual time, with 20 servers and one paused at 42 s, these are all runs:
+
+| Allowance while the links are busy | Links full | Violations | `capacity_share` | `missed_share` | Slowest source, s |
+| --- | --- | --- | --- | --- | --- |
+| 16 plus 10% | 76%; 81% | 1; 13 | 0.66; 0.53 | 0.087; 0.131 | 3.8; 8.1 |
+| **1 plus 5%** | 76%, twice; 81% | 0, 0; 12 | 0.85, 0.85; 0.64 | 0.066, 0.057; 0.085 | 3.1, 2.9; 5.2 |
+| 1 plus 1% | 76% | 0 | 0.88 | 0.044 | 2.5 |
+| 1 plus 5%, and halve the work every 8 s while half of the servers have long queues | 76%; 81% | 0; 5 | 0.14; 0.09 | 0; 0 | 2.0; 2.9 |
+| 16 plus 10%, and every sixth server with 60% of the link | 76% | 24 | 0.16 | 0.086 | 7.0 |
+
+At 1%, most copies would expire before their repair. At 5%, 48 servers need about 40 s, by calculation.
+Long queues are no signal for shedding: they begin at about 55% of the link, so the ladder never returned. That attempt was not committed.
+
 ## Open
 
 At 70%, a mass start or a server's failure still costs late listings, and misses of 10 to 25% for 10 s before the cluster sheds. It then sheds far more than it needs, for 20 s.
+In [run 10](separate-machines.md) the two worst episodes began without any fault, when slow machines gave their work to the others. A signal that shows the links' remaining room is still missing.

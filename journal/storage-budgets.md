@@ -11,6 +11,7 @@
 | Hedge of another rendition or a viewer's read | 16 plus a tenth | A write asks again; a read hedges only after 1 s of silence. |
 | Retry of another rendition | The same | The write fails at once. |
 | Repaired copy, while writes take over 250 ms | The same | It waits. |
+| Repaired copy, while [all links are busy](full-links.md#repair) | 1 plus 5% | It waits. |
 
 Both limits apply to one count, so what can be shed never uses up what sources need. The same test now has under 150 hedges.
 
