@@ -20,6 +20,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
+// balancerClockStep bounds what a pause of the machine adds to a measured timeout, which HAProxy extends by the pause.
+const balancerClockStep = 100 * time.Millisecond
+
 // startBalancer runs the shipped HAProxy configuration, and returns its public and its viewer address.
 func startBalancer(t *testing.T, handleOrigin http.HandlerFunc) []string {
 	addresses := []string{reserveAddress(t), reserveAddress(t)}
@@ -66,14 +69,14 @@ func TestBalancerRetriesViewerRequestsAfterATimeout(t *testing.T) {
 			<-r.Context().Done()
 		}
 	})
+	getTime := testenv.StartRunningClock(t, balancerClockStep)
 	var group sync.WaitGroup
 	for _, address := range addresses {
 		for target, timeout := range map[string]time.Duration{playlistPath + "?_HLS_msn=1": 7 * time.Second, "/hls/arena/segments/token.ts": 10 * time.Second} {
 			group.Go(func() {
-				if response, err := (&http.Client{Timeout: timeout}).Get("http://" + address + target); assert.NoError(t, err) {
-					response.Body.Close()
-					assert.Equal(t, http.StatusOK, response.StatusCode, target)
-				}
+				start := getTime()
+				assert.Equal(t, http.StatusOK, getStatus(t, address, target, "gzip"), target)
+				assert.Less(t, getTime()-start, timeout, target)
 			})
 		}
 	}
@@ -194,9 +197,10 @@ const chromiumAcceptEncoding = "gzip, identity;q=1, *;q=0"
 func TestBalancerRetriesNativePlayerWithinOneTargetDuration(t *testing.T) {
 	t.Parallel()
 	var attempts sync.Map
+	getTime := testenv.StartRunningClock(t, balancerClockStep)
 	addresses := startBalancer(t, func(_ http.ResponseWriter, r *http.Request) {
-		if start, isRetry := attempts.LoadOrStore(r.Host+r.RequestURI, time.Now()); isRetry {
-			assert.Less(t, time.Since(start.(time.Time)), 4*time.Second, r.RequestURI)
+		if start, isRetry := attempts.LoadOrStore(r.Host+r.RequestURI, getTime()); isRetry {
+			assert.Less(t, getTime()-start.(time.Duration), 4*time.Second, r.RequestURI)
 			return
 		}
 		<-r.Context().Done()
