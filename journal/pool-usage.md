@@ -56,5 +56,19 @@ Both clusters had 30,000 signed channels and three servers on three shared cores
 | One server's live heap | 128 MB | 80 MB |
 | One garbage collection, about every 10 s: CPU time; duration | 0.28 to 0.42 s; 0.5 to 0.9 s | 0.13 to 0.30 s; 0.2 to 0.6 s |
 
-No code for tokens appears in the profile, and the CPU time between collections is the same. The tokens cost 1.6 KB of heap each, and so longer collections, which ran on one processor.
-That these delay the listings when no core is free is likely, but not shown. More processors during a collection, or a registry with fewer pointers, were not tried.
+No code for tokens appears in the profile, so garbage collection was the first guess. A later profile showed that most of the cost was **etcd's compaction**. Every 5 s it visited every key, however few had changed:
+with 90,000 keys, 0.19 s of CPU time and 27 MB of garbage on each member, at the same instant. That was 11% of a server's CPU time and a quarter of its allocations, and it started the members' garbage collections together.
+
+Now a database above 8 MiB is compacted once a sixteenth of it is new, and at least every minute. A small or busy one keeps its 5 s, so [its size is bounded as before](metadata-safe-start.md#keeping-the-database-level).
+Members compare their hashes that much less often.
+
+Three servers and the load tool shared two cores, with 30,000 signed channels and read tokens, 66 live channels and 2,000 workers. The builds alternated, and the first run had a profiler.
+
+| | Every 5 s | By growth |
+| --- | --- | --- |
+| Violations | 386, 215, 364, 134 | 6, 0, 0, 3 |
+| Slowest source, s | 7.4, 7.8, 7.8, 3.9 | 1.6, 0.8, 1.1, 2.0 |
+| Servers' cores | 1.12, 1.15, 1.22, 1.00 | 0.86, 0.82, 0.81, 0.82 |
+| Without the tokens: violations; cores | 0; 0.98 | 0; 0.82 |
+
+The remaining ones are `result_delayed`, and are not traced. A garbage collection still takes 0.3 to 0.6 s on one processor. A registry with fewer pointers was not tried.

@@ -62,6 +62,7 @@ type instance struct {
 
 	confirmation atomic.Pointer[confirmation] // The latest one; nil until the member has caught up and votes.
 	observation  atomic.Pointer[observation]
+	compactions  compactionPacer
 	// The result of the last scrub. Both are false before the first.
 	isVerified, isDamaged atomic.Bool
 	isLogDeleted          atomic.Bool

@@ -2,7 +2,6 @@ package etcd
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,10 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-const (
-	observeInterval    = timing.Poll
-	compactionInterval = timing.Session / 2
-)
+const observeInterval = timing.Poll
 
 // observation is the state that etcd keeps behind locks. It is sampled in the background, so
 // reporting it never blocks on a slow or failed member.
@@ -47,6 +43,7 @@ func (i *instance) updateObservation() {
 		i.joinedServers.Store(id.getServerID(), struct{}{})
 	}
 	i.observation.Store(observed)
+	i.compactions.recordUsedSize(observed.usedSize)
 }
 
 // listJoinedNames omits the configured members that i has never seen in the group, since they have yet to start.
@@ -77,27 +74,4 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go s.scrubDisk(i)
 	go monotonic.Repeat(i.ctx, observeInterval, func() { s.demoteAbsentMembers(i) })
 	go s.deposeSlowLeader(i)
-}
-
-// compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.
-func (s *supervisor) compactHistory(i *instance) {
-	var previous, compacted int64
-	monotonic.Repeat(i.ctx, compactionInterval, func() {
-		if !i.isLeader() {
-			return
-		}
-		ctx, cancel := context.WithTimeout(i.ctx, compactionInterval)
-		defer cancel()
-		if previous > compacted {
-			// Another leader may have compacted further. After any other error, the next call retries.
-			if _, err := i.server.Compact(ctx, &pb.CompactionRequest{Revision: previous}); err == nil || errors.Is(err, mvcc.ErrCompacted) {
-				compacted = previous
-			}
-		}
-		// Release 0.2 stored an alarm when it reached its quota. That stops all writes until disarmed.
-		for _, alarm := range i.server.Alarms() {
-			_, _ = i.server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
-		}
-		previous, _ = i.confirmQuorum(ctx)
-	})
 }
