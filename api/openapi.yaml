@@ -627,7 +627,7 @@ paths:
           description: "The answer, which may be cached as its `Cache-Control` says."
           headers:
             Sparecast-Cache-Scope:
-              description: "The channel's ID for a valid token. `public`: remove the token. `none`: pass the request on, and use no cached response."
+              description: "16 hex digits for a valid token, and for a public channel after a ban or a recreation; they change with each. `public`: remove the token. `none`: pass the request on, and use no cached response."
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /hls/:

@@ -33,6 +33,7 @@ A signature takes 101 µs, several times a playlist's cost. A direct-mapped cach
 | **The check names a cache scope, and refuses nothing** | Chosen. A request without a scope gets a key of its own, and the origin answers it. |
 
 The scope is the channel's ID, so a token of a deleted channel shares nothing with its successor while the edge still remembers it.
+It also [changes when a ban is lifted](bugs/edge-serves-banned-media-after-the-lift.md).
 A miss is fetched with one viewer's token, which may just have expired or been revoked, so that 403 is not stored.
 A valid token is remembered for 5 s, or until its expiry. Each viewer thus costs the origins about one empty response in 8 s.
 

@@ -58,6 +58,8 @@ type Channel struct {
 	Features
 	// BanEndRevision is the revision at which the latest ban was lifted, or 0. Older objects stay hidden.
 	BanEndRevision int64
+	// IsRecreated says that the channel replaced one of its name that was deleted at most a day before.
+	IsRecreated bool
 	// KeyHash is the hexadecimal SHA-256 of the stream key.
 	KeyHash string
 }

@@ -270,6 +270,42 @@ func TestTokenOfADeletedChannelGetsNothingOfItsSuccessor(t *testing.T) {
 	s.requireRefused(former)
 }
 
+func TestCachedMediaStaysHiddenAfterABanOrADeletion(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		policy channel.PlaybackPolicy
+		change func(*channel.Channel)
+	}{
+		"public, ban lifted": {change: func(c *channel.Channel) { c.BanEndRevision = 5 }},
+		"signed, ban lifted": {policy: channel.PlaybackSigned, change: func(c *channel.Channel) { c.BanEndRevision = 5 }},
+		"public, recreated":  {change: func(c *channel.Channel) { c.ID, c.IsRecreated = 2, true }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, directory := startPrivateSite(t, shippedEdgePath, test.policy), "/hls/finals/"
+			if test.policy == channel.PlaybackSigned {
+				directory = s.signDirectory("key", getLateExpiry())
+			}
+			s.waitUntilCached(directory + privateSegment)
+			changed := *s.finals.Load()
+			test.change(&changed)
+			s.finals.Store(&changed)
+			testenv.WaitUntil(t, time.Minute, "the origin refuses the segment", func() bool {
+				status, _, _ := s.fetchPath(directory + privateSegment)
+				return status == http.StatusGone || status == http.StatusNotFound
+			})
+			s.waitUntilCached(directory + "r~1/clip.mp4")
+		})
+	}
+}
+
+func (s *privateSite) waitUntilCached(path string) {
+	testenv.WaitUntil(s.t, time.Minute, path+" is cached", func() bool {
+		previousCount := s.mediaRequestCount.Load()
+		_, _, body := s.fetchPath(path)
+		return body == privateContent && s.mediaRequestCount.Load() == previousCount
+	})
+}
+
 func TestFailedRequestLeavesNoTokenInTheErrorLog(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -51,7 +51,7 @@ func (c *channelRecord) getStamp() versionStamp {
 func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
-		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision,
+		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated,
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 const (
 	// edgeHeader is sent by a cache that checks the token of each request, and may therefore store the response.
 	edgeHeader = "Sparecast-Checks-Tokens"
-	// scopeHeader names the part of such a cache that a request may use: the channel's ID, scopePublic or scopeNone.
+	// scopeHeader names the part of such a cache that a request may use: a result of formatScope, scopePublic or scopeNone.
 	scopeHeader = "Sparecast-Cache-Scope"
 	scopePublic = "public"
 	scopeNone   = "none"
@@ -109,13 +109,21 @@ func (o *Origin) selectCacheScope(r *http.Request) (scope, cacheRule string, _ e
 	case err == nil:
 		// nginx keeps an entry until the end of a second.
 		if seconds := min(maxScopeAge, time.Until(expiry)-time.Second) / time.Second; seconds > 0 {
-			return target.ID.String(), fmt.Sprintf("max-age=%d", seconds), nil
+			return formatScope(&target), fmt.Sprintf("max-age=%d", seconds), nil
 		}
-		return target.ID.String(), "no-store", nil
+		return formatScope(&target), "no-store", nil
 	case !errors.Is(err, playbacktoken.ErrRefused):
 		return "", "", err
 	case target.IsSigned():
 		return scopeNone, shortLivedRule[0], nil
 	}
-	return scopePublic, "max-age=1, stale-while-revalidate=1", nil // Only one of the channel's viewers waits for the next check.
+	if scope = scopePublic; target.BanEndRevision != 0 || target.IsRecreated { // The public scope may have media that is now hidden.
+		scope = formatScope(&target)
+	}
+	return scope, "max-age=1, stale-while-revalidate=1", nil // Only one of the channel's viewers waits for the next check.
+}
+
+// formatScope returns 16 hex digits that change when a ban is lifted, and differ for another channel of the same name.
+func formatScope(target *channel.Channel) string {
+	return fmt.Sprintf("%016x", uint64(target.ID)+uint64(target.BanEndRevision))
 }
