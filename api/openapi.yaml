@@ -1466,6 +1466,10 @@ components:
         signing_keys: {type: array, items: {$ref: "#/components/schemas/SigningKey"}}
         settings: {type: object, additionalProperties: {type: string}, description: The overrides by dotted key. They include the path of `webhook.url`.}
         ladders: {type: array, items: {$ref: "#/components/schemas/Ladder"}}
+        playback_ids:
+          type: object
+          description: The IDs that each signed channel has had. A restored channel gets a new one, and still accepts these in a playback token's `channel_id`.
+          additionalProperties: {type: array, maxItems: 8, items: {type: string}}
         recordings:
           type: array
           description: The ready recordings, clips and evidence. A restore adds those whose files its cluster's archive has.

@@ -22,6 +22,8 @@ An object's key contains its channel's ID, so a public channel's path reaches no
 A signature takes 101 µs, several times a playlist's cost. A direct-mapped cache of 65,536 verified tokens makes a repeated one 0.5 µs (`BenchmarkVerify`). The key and the expiry are checked each time.
 
 `sub` is the name, because a restore gives channels new IDs. Accepting either would let a user name a channel after another's ID. The cluster's own tokens add `channel_id`.
+A backup lists each signed channel's IDs, and the restored channel still accepts the last eight. Otherwise a restore would lock out every viewer with a token, and every site that stores the ID.
+They are no secret. Binding tokens to the stream key instead would end them at its rotation, and keeping the ID would reuse segments' URIs.
 
 ## The edge
 

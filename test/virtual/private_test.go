@@ -16,8 +16,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-func setSignedPolicy(c *Cluster, name string) {
-	_, err := c.Admin.PutChannel(c.t.Context(), name, registry.ChannelUpdate{PlaybackPolicy: new(channel.PlaybackSigned)})
+func setSignedPolicy(c *Cluster) {
+	_, err := c.Admin.PutChannel(c.t.Context(), "news", registry.ChannelUpdate{PlaybackPolicy: new(channel.PlaybackSigned)})
 	require.NoError(c.t, err)
 }
 
@@ -43,7 +43,7 @@ func TestSignedChannelNeedsAValidToken(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		startStream(c, c.Servers[0], "news", createChannel(c, "news"), 20)
-		setSignedPolicy(c, "news")
+		setSignedPolicy(c)
 		time.Sleep(15 * time.Second)
 		directory, firstKeyID := createPlaybackToken(c, "1h")
 		playlist := requireStatusEverywhere(c, http.StatusOK, directory+"master.m3u8", directory+"source/index.m3u8")
@@ -86,9 +86,42 @@ func TestSignedChannelNeedsAValidToken(t *testing.T) {
 
 		directory, _ = createPlaybackToken(c, "1h")
 		require.NoError(t, c.Admin.DeleteChannel(t.Context(), "news"))
-		setSignedPolicy(c, "news")
+		setSignedPolicy(c)
 		require.Contains(t, requireStatusEverywhere(c, http.StatusForbidden, directory+"master.m3u8"), "channel_id")
 	})
+}
+
+func TestPlaybackTokensOutlastRestoresIntoOtherClusters(t *testing.T) {
+	t.Parallel()
+	var backup []byte
+	var paths []string
+	for range 3 {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			options := registry.RestoreOptions{OnConflict: registry.ConflictFail}
+			if backup == nil {
+				setSignedPolicy(c)
+			} else {
+				_, err := c.Admin.RestoreBackup(t.Context(), []byte(strings.Replace(string(backup), `"news":["`, `"news":["x`, 1)), options)
+				require.ErrorContains(t, err, `playback_ids["news"]`)
+				_, err = c.Admin.RestoreBackup(t.Context(), backup, options)
+				require.NoError(t, err)
+			}
+			directory, _ := createPlaybackToken(c, "1h")
+			paths = append(paths, directory+"master.m3u8")
+			time.Sleep(2 * time.Second)
+			require.Contains(t, requireStatusEverywhere(c, http.StatusNotFound, paths...), "offline")
+			var err error
+			backup, err = c.Admin.CreateBackup(t.Context())
+			require.NoError(t, err)
+
+			require.NoError(t, c.Admin.DeleteChannel(t.Context(), "news"))
+			setSignedPolicy(c)
+			time.Sleep(2 * time.Second)
+			_, err = c.Admin.RestoreBackup(t.Context(), backup, registry.RestoreOptions{OnConflict: registry.ConflictSkip})
+			require.NoError(t, err)
+			require.Contains(t, requireStatusEverywhere(c, http.StatusForbidden, paths...), "channel_id", "the name belongs to another broadcaster")
+		})
+	}
 }
 
 func TestIsolatedServerDoesNotServeAChannelThatBecameSigned(t *testing.T) {
@@ -100,7 +133,7 @@ func TestIsolatedServerDoesNotServeAChannelThatBecameSigned(t *testing.T) {
 		requireStatusEverywhere(c, http.StatusOK, path)
 		isolated := c.Servers[2]
 		heal := PeerPartition.Inject(c, isolated)
-		setSignedPolicy(c, "news")
+		setSignedPolicy(c)
 		time.Sleep(2 * time.Second)
 		for _, path := range []string{path, "/hls/news/cache-scope"} {
 			status, _ := c.FetchURL(isolated.URL+path, 20*time.Second)

@@ -12,8 +12,7 @@ import (
 // BackupVersion is the latest format version of Backup. Version 2 added protected channels.
 const BackupVersion = 2
 
-// Backup is the registry at one revision. It holds hashes instead of secrets, and no channel IDs,
-// so a restored channel shares no URI with the original.
+// Backup is the registry at one revision. It holds hashes instead of secrets.
 type Backup struct {
 	Version   int               `json:"version"`
 	CreatedAt time.Time         `json:"created_at"`
@@ -24,6 +23,8 @@ type Backup struct {
 	SigningKeys []SigningKey `json:"signing_keys,omitempty"`
 	Settings    Settings     `json:"settings,omitempty"`
 	Ladders     []Ladder     `json:"ladders,omitempty"`
+	// PlaybackIDs has, for each signed channel, the values of the claim channel_id that admit to it.
+	PlaybackIDs map[string][]string `json:"playback_ids,omitempty"`
 }
 
 // CreateBackup returns the current registry.
@@ -39,6 +40,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 				settings := record.ChannelSettings
 				settings.Viewers = r.mirror.getViewerCount(record)
 				backup.Channels = append(backup.Channels, settings)
+				backup.addPlaybackIDs(record)
 			}
 		}
 		return backup, nil

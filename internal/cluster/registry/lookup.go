@@ -17,6 +17,7 @@ import (
 type channelRecord struct {
 	ID channel.ID `json:"id"`
 	ChannelSettings
+	FormerIDs []string  `json:"former_ids,omitempty"` // As in channel.Channel.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	versionStamp
 	marks channelMarks // Stored under its own key.
@@ -51,7 +52,7 @@ func (c *channelRecord) getStamp() versionStamp {
 func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
-		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated,
+		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated, FormerIDs: c.FormerIDs,
 	}
 }
 

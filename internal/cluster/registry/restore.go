@@ -43,7 +43,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, options.OnConflict) {
 		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, options.OnConflict)
 	}
-	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
+	if err := cmp.Or(backup.validate(), backup.validatePlaybackIDs(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
 	steps, err := r.planKeyRestore(backup.SigningKeys)
@@ -60,7 +60,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		return RestoreResult{}, err
 	}
 	steps = append(steps, ladderSteps...)
-	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), keyHashes: map[string]string{}}
+	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), keyHashes: map[string]string{}, playbackIDs: backup.PlaybackIDs}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
@@ -109,9 +109,10 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 // restorePlan is what the batches of one restore share.
 type restorePlan struct {
 	RestoreOptions
-	nonce     string
-	keyHashes map[string]string // Of the backup's channels, by name.
-	isUnused  bool              // The registry had no channel.
+	nonce       string
+	keyHashes   map[string]string // Of the backup's channels, by name.
+	playbackIDs map[string][]string
+	isUnused    bool // The registry had no channel.
 	// mayLackTombstones says that an unknown channel may have been deleted since the backup.
 	mayLackTombstones bool
 }
@@ -193,12 +194,12 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 		settings.Viewers = existing.Viewers // The backup's count is outdated, and no conflict.
 	}
 	if s.decideWrite("channel "+settings.Name, existing.exists(), existing.exists() && existing.ChannelSettings == settings) {
-		s.replaceChannel(existing, settings)
+		s.restoreFormerIDs(*s.replaceChannel(existing, settings))
 	}
 }
 
-func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSettings) {
-	s.putChannel(settings, s.createStamp(existing.getStamp(), ""))
+func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSettings) *channelRecord {
+	return s.putChannel(settings, s.createStamp(existing.getStamp(), ""))
 }
 
 // releaseKey takes a stream key from its channel, if the restore will overwrite that channel.

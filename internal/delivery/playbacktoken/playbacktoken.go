@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,7 @@ var ErrRefused = errors.New("playback token refused")
 
 type claims struct {
 	jwt.RegisteredClaims
-	// ChannelID, if set, excludes a later channel of the same name.
+	// ChannelID, if set, excludes a later channel of the same name, unless a restore has created that from this one.
 	ChannelID string `json:"channel_id,omitempty"`
 }
 
@@ -80,7 +81,7 @@ func (v *Verifier) Verify(ctx context.Context, text string, target channel.Chann
 	switch id := token.claims.ChannelID; {
 	case token.claims.Subject != target.Name:
 		return expiry, fmt.Errorf("%w: claim sub is %.80q, expected %q", ErrRefused, token.claims.Subject, target.Name)
-	case id != "" && id != target.ID.String():
+	case id != "" && id != target.ID.String() && !slices.Contains(target.FormerIDs, id):
 		return expiry, fmt.Errorf("%w: claim channel_id is %.32q, which is not the ID of channel %q", ErrRefused, id, target.Name)
 	}
 	return token.claims.ExpiresAt.Time, nil
