@@ -25,6 +25,7 @@ demo: build
 BUSY_REAL_TIME_PACKAGES = ./internal/cluster/etcd ./internal/encoding/ffmpeg ./internal/ingest
 IDLE_REAL_TIME_PACKAGES = ./test/integration ./test/edge ./cmd/sparecast ./internal/archive/bucket ./internal/cli \
 	./internal/platform/socket ./internal/protocols/srt ./internal/tools/bench/... ./internal/tools/localcluster
+test: export RAPID_SEED ?= 1
 test:
 	go test $(filter-out $(shell go list $(BUSY_REAL_TIME_PACKAGES) $(IDLE_REAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -p 1 $(BUSY_REAL_TIME_PACKAGES)
