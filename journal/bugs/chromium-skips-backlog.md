@@ -14,7 +14,7 @@
   `TestCheckerRequiresEachAlignedEntryAtItsExactTime` tries every entry of ten histories 20 ms before and after its time. A run of `TestFaults` with seven faults on three cores did not violate the rule; it failed with one `failure-gap` during `slow-link`, which was not traced.
 - **Open.** A stall leaves the viewer behind by its length. The player reloads early only after 4 s for each queued entry, so a long queue can run out with four entries new.
   With segments of 2.3 s, 6 of 6 viewers survived a stall of 18 s but failed within a minute. By the player's source, 4 s segments need a viewer about 29 s behind.
-  A change of owner, the broadcast's end, or a backlog of over nine entries also lists the rest at once.
+  A change of owner during a backlog, the broadcast's end, or a backlog of over nine entries also lists the rest at once.
 - **Not built.** A discontinuity before every second entry would close any hole, but by the source each one resets the parser and can shift audio against video by up to one AAC frame.
   A position per viewer would need cookies. A view that never catches up would keep the delay for all later viewers.
 - **Tests.** `TestAlignedViewListsABacklogThreeEntriesPerReload`, `TestReadOfTheAlignedViewPacesALaterBacklog`, `TestOwnerThatHasJustStartedDelaysNoAlignedEntry`.

@@ -16,6 +16,7 @@ type stalenessCase struct {
 	durations     map[int]float64 // By sequence. The default is 4.
 	alignedReads  map[float64]int // The next sequences of other reads of aligned.m3u8, by time.
 	firstReadAt   float64         // The native player's first request.
+	takeoverAt    int             // The sequence that follows a discontinuity, or 0.
 	endedCount    int             // The playlists end after this many entries.
 }
 
@@ -35,6 +36,9 @@ func (s stalenessCase) listViolatedRules(seconds float64, nextSequence int, isSt
 			duration = 4
 		}
 		entries = append(entries, entry{Duration: fmt.Sprintf("%.3f,", duration)})
+		if s.takeoverAt > 0 && sequence >= s.takeoverAt {
+			entries[sequence].DiscontinuitySequence = 1
+		}
 		c.listings[sourceLevel][sequence] = listing{entry: entries[sequence]}
 		for level := range renditions {
 			c.PlaylistReads = append(c.PlaylistReads, newRead(completeAt, level, len(entries), len(entries) == s.endedCount))
@@ -71,6 +75,10 @@ func TestCheckerRequiresEachAlignedEntryAtItsExactTime(t *testing.T) {
 		"backlog of short segments": {
 			completeTimes: []float64{4, 8, 20, 20, 20, 20, 20}, durations: map[int]float64{0: 4.4, 3: 2, 4: 2, 5: 4, 6: 1},
 			expectedTimes: []float64{4, 8, 20, 20, 20, 26, 26},
+		},
+		"short segments beside a discontinuity": {
+			completeTimes: []float64{4, 8, 12, 12.5, 13, 14, 16, 18, 20, 22}, durations: map[int]float64{3: 0.5, 4: 2, 6: 2, 7: 2, 8: 2, 9: 2}, takeoverAt: 4,
+			expectedTimes: []float64{4, 8, 12, 12.5, 17, 21, 21.5, 26, 26, 26},
 		},
 		"backlog above 18 s": {
 			completeTimes: append([]float64{4, 8}, slices.Repeat([]float64{50}, 10)...),

@@ -66,7 +66,7 @@ func (c *channelChecker) computeCompleteProgress() (complete sequenceProgress) {
 
 // computeRequiredProgress returns when aligned.m3u8 must list each sequence: as soon as it is complete, unless it is
 // part of a backlog (docs/players.md). Then it is due 3/4 of the duration of the last three entries after its
-// third predecessor, and at most 18 s after it is complete.
+// third predecessor, and at most 18 s after it is complete. If one of these four follows a discontinuity, each counts as the longest.
 func (c *channelChecker) computeRequiredProgress(complete, aligned sequenceProgress) sequenceProgress {
 	const stepEntryCount, maxDelay, durationPrecision = 3, 18 * time.Second, time.Millisecond
 	firstReadAt, endTimes := neverListed, map[int]time.Duration{} // endTimes is by the ended playlist's next sequence.
@@ -89,9 +89,16 @@ func (c *channelChecker) computeRequiredProgress(complete, aligned sequenceProgr
 			continue
 		}
 		pacedAt := min(required[predecessor].end, aligned.findListingTime(predecessor))
+		listings := c.listings[sourceLevel]
+		var stepDuration, longest time.Duration
 		for offset := range stepEntryCount {
-			pacedAt += (c.listings[sourceLevel][sequence-offset].getDuration() + durationPrecision) * 3 / 4
+			stepDuration += listings[sequence-offset].getDuration()
+			longest = max(longest, listings[sequence-offset].getDuration(), listings[predecessor].getDuration())
 		}
+		if listings[sequence].DiscontinuitySequence != listings[max(0, predecessor-1)].DiscontinuitySequence {
+			stepDuration = stepEntryCount * longest
+		}
+		pacedAt += (stepDuration + stepEntryCount*durationPrecision) * 3 / 4
 		required[sequence].end = max(step.end, required[sequence-1].end, min(pacedAt, step.end+maxDelay))
 	}
 	for next, endedAt := range endTimes { // The end tag lists the rest of a backlog.

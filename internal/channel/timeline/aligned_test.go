@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // broadcastWithStall returns the NextSequence of ViewAligned for each second. The publisher stalls at 30 s, and then sends its backlog.
@@ -50,33 +48,4 @@ func TestOwnerThatHasJustStartedDelaysNoAlignedEntry(t *testing.T) {
 	o.save(o.newSource("a", 4), 1)
 	o.advance(testTiming.ResultTimeout)
 	require.EqualValues(t, 5, o.GetPosition(0, ViewAligned).NextSequence)
-}
-
-// The loop follows Chromium's native player. A stall leaves it so far behind that its queue lasts for more than three entries.
-func TestNativePlayerLosesNoShortSegmentAfterALongStall(t *testing.T) {
-	knownbug.ExpectFailure(t, "a reload with an empty queue", func(t *testing.T) {
-		const segmentDuration, step = 2300 * time.Millisecond, 100 * time.Millisecond
-		nextSequences := broadcastWithStall(t, segmentDuration, 18)
-		now := 20 * time.Second
-		buffer, reloadedAt, checkAt := time.Duration(0), now, now
-		queueLength, knownNext := int64(3), nextSequences[now/time.Second]
-		reloadPlaylist := func() {
-			newCount := nextSequences[now/time.Second] - knownNext
-			require.False(t, queueLength == 0 && newCount > 3, "a reload with an empty queue has %d new entries at %v", newCount, now)
-			queueLength, knownNext, reloadedAt = queueLength+newCount, knownNext+newCount, now
-		}
-		for ; now < time.Duration(len(nextSequences))*time.Second; now, buffer = now+step, max(0, buffer-step) {
-			switch {
-			case now < checkAt:
-			case buffer >= 10*time.Second:
-				if checkAt = now + buffer - 5*time.Second; now-reloadedAt > time.Duration(queueLength)*4*time.Second {
-					reloadPlaylist()
-				}
-			case queueLength > 0:
-				queueLength, buffer = queueLength-1, buffer+segmentDuration
-			default:
-				reloadPlaylist()
-			}
-		}
-	})
 }

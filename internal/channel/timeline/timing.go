@@ -142,6 +142,7 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 			source.recoverPartDeadlines(now, isFailover, findInstant)
 		}
 	}
+	c.recoverPacing(now, findInstant)
 	return jobs
 }
 

@@ -124,13 +124,25 @@ func (p PartPlaylist) IsReady() bool {
 	}
 	position := p.GetPosition()
 	entryCount := position.NextSequence - position.FirstSequence
-	followsRenditions := rendition != SourceIndex || view > ViewFilled
-	isHeld := isStarting || (c.isHeld && position.NextSequence > c.heldSequence && (followsRenditions || c.isSourceHeld(p.getSourceHold())))
+	isHeld := isStarting || c.isHeld && position.NextSequence > c.heldSequence && p.isHeldAfterReconnect()
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
 	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
 	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence &&
 		c.countAlignedSegments() == c.countCompleteSegments()
 	return !isHeld && hasStartBuffer && !isEntryLate
+}
+
+// isHeldAfterReconnect reports whether the channel's hold applies to the playlist.
+func (p PartPlaylist) isHeldAfterReconnect() bool {
+	switch {
+	case p.View > ViewFilled:
+		// Chromium's buffer outlasts a short absence, and a delayed answer could have more than startEntryCount new entries.
+		held := p.findSegment(p.heldSequence)
+		return held != nil && p.followsLongAbsence(held)
+	case p.Rendition == SourceIndex:
+		return p.isSourceHeld(p.getSourceHold())
+	}
+	return true
 }
 
 // getSourceHold returns the hold of a playlist of the source. A window without an ID has only one, which is a variant.

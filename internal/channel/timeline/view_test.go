@@ -167,7 +167,7 @@ func TestViewerOfTheSourceHasAReserveAfterALongReconnect(t *testing.T) {
 func TestResumeTimesAfterAReconnect(t *testing.T) {
 	type resumeTimes struct{ source, rendition, alignedSource time.Duration }
 	for absence, expected := range map[time.Duration]resumeTimes{
-		6500 * time.Millisecond: {0, testTiming.ResultTimeout, testTiming.ResultTimeout},
+		6500 * time.Millisecond: {0, testTiming.ResultTimeout, 0},
 		7500 * time.Millisecond: {7 * time.Second, 10 * time.Second, 10 * time.Second},
 		18 * time.Second:        {7 * time.Second, 10 * time.Second, 10 * time.Second},
 	} {

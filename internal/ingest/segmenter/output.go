@@ -144,7 +144,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, aac.DefaultAudioConfig)
 	}
 	output.audioConfig.Describe(&info.Format)
-	audio := output.fillAudio(inputAudio, min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset)
+	audio := output.fillAudio(inputAudio, min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, isLast)
 
 	segment := Segment{
 		Data: mpegts.Mux(s.getOutputBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
@@ -189,7 +189,7 @@ func (s *Segmenter) listAudio(endPTS, ptsOffset int64) []media.Sample {
 }
 
 // fillAudio returns a segment's audio track from startPTS to endPTS. It drops the frames that do not follow earlier ones.
-func (o *outputState) fillAudio(frames []media.Sample, startPTS, endPTS int64) (audio aac.FilledAudio) {
+func (o *outputState) fillAudio(frames []media.Sample, startPTS, endPTS int64, isLast bool) (audio aac.FilledAudio) {
 	if o.audioConfig == (aac.AudioConfig{}) {
 		return audio
 	}
@@ -202,6 +202,11 @@ func (o *outputState) fillAudio(frames []media.Sample, startPTS, endPTS int64) (
 		return isLate
 	})
 	audio = aac.FillAudio(frames, o.audioConfig, o.audioEnd, endPTS)
+	// A discontinuity may follow the last segment. There, a gap of over two frames splits the buffer of Chromium's native player.
+	if isLast && endPTS-audio.EndPTS > 2*aac.GetAudioTicks(audio.Frames[len(audio.Frames)-1].Data) {
+		silence := aac.FillAudio(nil, o.audioConfig, audio.EndPTS, endPTS)
+		audio = aac.FilledAudio{Frames: append(audio.Frames, silence.Frames...), EndPTS: silence.EndPTS, SilenceTicks: audio.SilenceTicks + silence.SilenceTicks}
+	}
 	o.lastAudioPTS, o.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
 	return audio
 }

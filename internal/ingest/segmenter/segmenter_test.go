@@ -175,6 +175,22 @@ func TestWritingAfterFlushStartsADiscontinuity(t *testing.T) {
 	require.True(t, checked.segments[1].Discontinuity)
 }
 
+// See journal/bugs/native-player-after-a-standby.md.
+func TestLastSegmentsAudioEndsWithItsVideo(t *testing.T) {
+	const frameCount = 30
+	for missingCount := range int64(8) {
+		checked := newCheckedSegmenter(t)
+		for pts := int64(0); pts < frameCount*frameTicks-missingCount*mpegtstest.AudioFrameTicks; pts += mpegtstest.AudioFrameTicks {
+			require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, 20)))
+		}
+		require.NoError(t, checked.writeVideo(0, frameCount, 60))
+		require.NoError(t, checked.Flush())
+		video, audio := checked.streams[0].Video, checked.streams[0].Audio
+		require.InDelta(t, video[frameCount-1].PTS+frameTicks, audio[len(audio)-1].PTS+mpegtstest.AudioFrameTicks, float64(2*mpegtstest.AudioFrameTicks),
+			"end of the audio without its last %d frames", missingCount)
+	}
+}
+
 func TestNegativeCompositionTimesKeepThePresentationOrder(t *testing.T) {
 	checked := newCheckedSegmenter(t)
 	displayOrder := []int64{0, 3, 1, 2, 6, 4, 5, 9, 7, 8}
