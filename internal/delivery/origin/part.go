@@ -100,10 +100,6 @@ func appendPiece(joined []byte, contents [][]byte, piece timeline.Piece) ([]byte
 	if piece.JoinSize == 0 {
 		return append(joined, data...), nil
 	}
-	first := data[:piece.JoinSize]
-	stream, err := mpegts.Demux(first)
-	if err == nil && !stream.Video[0].IsKeyframe {
-		first, err = mpegts.JoinPreroll(preroll, first, len(piece.Preroll) > 0)
-	}
+	first, err := mpegts.JoinPartPreroll(preroll, data[:piece.JoinSize], len(piece.Preroll) > 0)
 	return slices.Concat(joined, first, data[piece.JoinSize:]), err
 }

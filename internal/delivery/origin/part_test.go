@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -100,6 +101,33 @@ func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
 
 	for _, path := range []string{formatPath(offset, size+1, 0), formatPath(offset, size, size+1), formatPath(offset, 0, 0), formatPath(-1, 1, 0), formatPath(offset+1, 100, 100)} {
 		fetchPath(path, http.StatusNotFound)
+	}
+}
+
+// A rendition with half the source's frame rate omits the only frame of some parts.
+func TestFallbackThatStartsAtAPartWithoutVideoDecodes(t *testing.T) {
+	b := &partBackend{backend: &backend{view: cluster.View{HasQuorum: true}}}
+	parts := b.addEncoding(t, "160x90")
+	fetchPath, encoding := b.startOrigin(t), b.contents[0]
+	stream, err := mpegts.Demux(encoding)
+	require.NoError(t, err)
+	emptyPart := mpegts.Mux(nil, mpegts.Stream{Layout: stream.Layout, Audio: stream.Audio[:1]})
+	for _, offset := range []int{parts[2].Offset, 0} {
+		// The run has two empty parts at offset, and the fallback starts at the second.
+		b.contents[0] = slices.Concat(encoding[:offset], emptyPart, emptyPart, encoding[offset:])
+		piece := timeline.Piece{Object: parts[0].Object, Offset: offset + len(emptyPart), Size: len(emptyPart), JoinSize: len(emptyPart)}
+		piece.Object.Size = len(b.contents[0])
+		b.pieces = []timeline.Piece{piece}
+		path := fmt.Sprintf("segments/pieces.%s.%d.%d.%d.ts", piece.Object.AppendToken(nil), piece.Offset, piece.Object.Size-piece.Offset, piece.JoinSize)
+		segment := fetchPath(path, http.StatusOK)
+		require.Equal(t, slices.Concat(fetchPath("360p30/b5-0.0.ts", http.StatusOK), encoding[offset:]), segment)
+		require.Equal(t, 60, mpegtstest.CountDecodedFrames(t, segment))
+		joined, err := mpegts.Demux(segment)
+		require.NoError(t, err)
+		rest, err := mpegts.Demux(encoding[offset:])
+		require.NoError(t, err)
+		require.Equal(t, 1+len(rest.Audio), len(joined.Audio), "audio frames")
+		require.True(t, slices.IsSortedFunc(joined.Video, func(a, b media.Sample) int { return cmp.Compare(a.DTS, b.DTS) }))
 	}
 }
 

@@ -28,6 +28,8 @@ type frameCollector struct {
 	hasIrregularPTS bool // A frame had no PTS, or a part of one had its own.
 }
 
+var errNoVideoFrame = errors.New("segment has no video frame")
+
 func (c *frameCollector) collect(data []byte) error {
 	c.demuxer = NewDemuxer(c)
 	if _, err := c.demuxer.Write(data); err != nil {
@@ -37,7 +39,7 @@ func (c *frameCollector) collect(data []byte) error {
 		return err
 	}
 	if len(c.stream.Video) == 0 {
-		return errors.New("segment has no video frame")
+		return errNoVideoFrame
 	}
 	c.stream.Layout = c.demuxer.layout
 	return nil
