@@ -86,6 +86,32 @@ runWatchCases('low latency', {
     await viewer.page.getByText('The broadcast has ended').waitFor({timeout: 10_000});
   },
 
+  /** Parts arrive with delays, so that hls.js often loads several in one series. A removal of played media during one would stop it. */
+  async 'parts-delays'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    cluster.startPush(await prepareSmallSource({container: 'mpegts', keyframeInterval: 30, x264Parameters: 'bframes=0'}), cluster.servers);
+    const viewer = await openPage('viewer');
+    await viewer.selectQuality('source');
+    await viewer.waitForPlayback(2);
+    await viewer.page.evaluate(() => {
+      const {remove} = SourceBuffer.prototype;
+      window.removalCount = 0;
+      SourceBuffer.prototype.remove = function (...range) {
+        window.removalCount++;
+        remove.apply(this, range);
+      };
+    });
+    let partCount = 0;
+    await viewer.page.route(/\.ts$/, (route) => sleepSeconds(partCount++ % 4 === 0 ? 0.7 : 0).then(() => route.continue()));
+    const since = getUnixTime();
+    await viewer.waitForPlayback(45);
+    await viewer.page.unrouteAll({behavior: 'wait'});
+    assert.equal(await viewer.page.evaluate(() => window.removalCount), 0);
+    const {stallSeconds, stalls} = await viewer.measure(since);
+    t.diagnostic(`stalled ${stallSeconds.toFixed(2)} s, pauses ${stalls}`);
+    assert.ok(stallSeconds < maxInterruptionSeconds, `the page stalled for ${stallSeconds} s`);
+  },
+
   /** The broadcaster is killed while a standby waits. The page returns to its delay, behind the standby. */
   async 'parts-standby'({t, cluster, openPage, startFastCluster}) {
     await startFastCluster(lowLatency);

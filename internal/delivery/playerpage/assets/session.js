@@ -39,6 +39,7 @@ export class LiveSession extends Stream {
 
   /** start is the entry that holds position. Without a position, the session follows the broadcaster. */
   constructor(video, preferences, channel, start, position) {
+    // The browser evicts played media. With backBufferLength, hls.js can forget a segment's loaded parts, and then stops after it.
     super(video, preferences, {liveDurationInfinity: true});
     this.#channel = channel;
     this.timeline = channel.timeline;
@@ -166,7 +167,7 @@ export class LiveSession extends Stream {
       && buffer?.len < startupSeconds && ['IDLE', 'ENDED'].includes(inFlightFragments.main.state);
   }
 
-  /** Returns whether a later segment is buffered, or is listed while hls.js loads nothing (journal/bugs/page-stops-loading-parts.md). */
+  /** Returns whether a later segment is buffered, or is listed while hls.js loads nothing. */
   #hasLaterMedia() {
     const {latestLevelDetails: details, mainForwardBufferInfo: buffer, inFlightFragments} = this.hls;
     return this.#bufferedSequence > this.#getSequence() + 1
@@ -198,7 +199,7 @@ export class RecordingSession extends Stream {
 
   /** channel is set if the recording is that of its live broadcast. */
   constructor(video, preferences, url, origin, position, channel) {
-    super(video, preferences, {});
+    super(video, preferences, {backBufferLength: 30});
     [this.#origin, this.#startPosition, this.#channel] = [origin, position, channel];
     this.timeline = channel?.timeline;
     this.#newestSequence = this.timeline?.entries.at(-1).sequence;

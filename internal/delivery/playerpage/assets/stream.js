@@ -42,7 +42,7 @@ export class Stream {
     const editText = (text, {type}) => type === 'level' ? this.editMedia(text) : this.#selectVariants(this.editMultivariant(text));
     const hls = this.hls = new Hls({
       enableWorker: false, // hls.js skips a segment's last parts if a playlist arrives while its worker parses an earlier one.
-      autoStartLoad: false, backBufferLength: 30, preserveManualLevelOnError: true, abrEwmaDefaultEstimate: preferences.bandwidth,
+      autoStartLoad: false, preserveManualLevelOnError: true, abrEwmaDefaultEstimate: preferences.bandwidth,
       xhrSetup: (request, url) => request.open('GET', applyToken(url)), pLoader: createPlaylistLoader(editText, (code) => this.reportError(code)),
       manifestLoadPolicy: createLoadPolicy(13), playlistLoadPolicy: createLoadPolicy(13), fragLoadPolicy: createLoadPolicy(3), ...configuration,
     });
