@@ -17,6 +17,8 @@ const (
 	// pauseInterval is two units of the times in /proc/stat.
 	pauseInterval = 2 * clockTick
 	pauseDuration = time.Millisecond
+	// Polling at pauseInterval takes 3% of a core, so a host that has not been busy for activeTimeout is polled at sampleInterval.
+	activeTimeout = 10 * time.Second
 	// The host is busy from minHostShare of the allowed CPUs, and minHostCores, which exceeds one clockTick per interval.
 	minHostShare, minHostCores = 0.25, 0.75
 )
@@ -76,7 +78,8 @@ func (p *Pauser) Run(ctx context.Context) {
 func (p *Pauser) watchHost(ctx context.Context) {
 	cpuCount := p.host.affinity.Count()
 	previous, previousTime := p.host.sumCPUTimes(userIndex), time.Now()
-	for len(p.listGroups()) > 0 && monotonic.Sleep(ctx, pauseInterval) {
+	var lastBusyTime time.Time
+	for interval := sampleInterval; len(p.listGroups()) > 0 && monotonic.Sleep(ctx, interval); {
 		machineStat, now := p.host.readMachineStat(), time.Now()
 		current := p.host.parseCPUTimes(machineStat, userIndex)
 		isHostBusy := (current-previous).Seconds()/now.Sub(previousTime).Seconds() >= max(minHostCores, minHostShare*float64(cpuCount))
@@ -84,6 +87,11 @@ func (p *Pauser) watchHost(ctx context.Context) {
 		mayThreadWait := parseRunnableCount(machineStat)-1 > int64(cpuCount)
 		if isHostBusy && mayThreadWait {
 			p.pauseGroups()
+		}
+		if isHostBusy {
+			lastBusyTime, interval = now, pauseInterval
+		} else if now.Sub(lastBusyTime) >= activeTimeout {
+			interval = sampleInterval
 		}
 		previous, previousTime = current, now
 	}

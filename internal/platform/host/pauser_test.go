@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -21,13 +22,14 @@ import (
 type steadyLoad struct {
 	user, system, nice, other float64
 	runnableCount             int
+	duration                  time.Duration // 0 for a load without an end.
 	startTime                 time.Time
 	readCount                 atomic.Int64
 }
 
 func (l *steadyLoad) Open(name string) (fs.File, error) {
 	l.readCount.Add(1)
-	tickCount := float64(time.Since(l.startTime)) / float64(clockTick)
+	tickCount := float64(min(time.Since(l.startTime), cmp.Or(l.duration, time.Hour))) / float64(clockTick)
 	text := fmt.Sprintf("cpu0 %d %d %d 0\ncpu9 %d 0 0 0\nprocs_running %d\n",
 		int(l.user*tickCount), int(l.nice*tickCount), int(l.system*tickCount), int(l.other*tickCount), l.runnableCount)
 	return fstest.MapFS{"proc/stat": {Data: []byte(text)}}.Open(name)
@@ -73,7 +75,7 @@ func TestPauserSuspendsOnlyWhileTheHostsThreadsMayWait(t *testing.T) {
 				p.AddGroup(8)
 				const pauseCount = 10
 				// The context ends during the last pause.
-				time.Sleep(pauseCount*(pauseInterval+pauseDuration) - pauseDuration/2)
+				time.Sleep(sampleInterval + (pauseCount-1)*(pauseInterval+pauseDuration) + pauseDuration/2)
 				var expected []sentSignal
 				if test.isPaused {
 					expected = slices.Repeat([]sentSignal{{7, unix.SIGSTOP}, {8, unix.SIGSTOP}, {7, unix.SIGCONT}, {8, unix.SIGCONT}}, pauseCount)
@@ -94,11 +96,29 @@ func TestPauserPollsOnlyWhileItHasGroups(t *testing.T) {
 			time.Sleep(time.Minute)
 			require.Equal(t, readCount, load.readCount.Load())
 			remove := p.AddGroup(groupID)
-			time.Sleep(pauseInterval + pauseDuration/2)
+			time.Sleep(sampleInterval + pauseDuration/2)
 			remove() // During its pause.
 			time.Sleep(pauseInterval)
 			expected = append(expected, sentSignal{groupID, unix.SIGSTOP}, sentSignal{groupID, unix.SIGCONT})
 		}
 		require.Equal(t, expected, stop())
+	})
+}
+
+func TestPauserPollsAnIdleHostRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := &steadyLoad{user: 2, duration: time.Second}
+		p, stop := startPauser(t, load)
+		defer stop()
+		p.AddGroup(7)
+		countReads := func(duration time.Duration) int64 {
+			load.readCount.Store(0)
+			time.Sleep(duration)
+			return load.readCount.Load()
+		}
+		time.Sleep(load.duration + time.Millisecond) // No read is due at the ends of the periods below.
+		require.EqualValues(t, (activeTimeout-time.Second)/pauseInterval, countReads(activeTimeout-time.Second))
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, time.Minute/sampleInterval, countReads(time.Minute))
 	})
 }
