@@ -142,8 +142,7 @@ func (s *server) buildScheduling() (err error) {
 			settings, _ := s.registry.GetChannel(id)
 			return settings.Protected
 		},
-		HasLongQueues: s.health.HasLongQueues,
-		GetBottleneck: s.getBottleneck, ForbidsHedges: s.forbidsWorkerHedges.Load, Logger: s.logger, Registerer: s.metrics,
+		GetBottleneck: s.getBottleneck, HasLongQueues: s.hasLongQueues, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

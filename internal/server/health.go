@@ -26,9 +26,9 @@ func (s *server) buildHealth() error {
 			return view.IsDown(id)
 		},
 		CountSentBytes: s.environment.CountSentBytes, Format: &s.format,
-		IsStarved: s.newStarvationCheck(),
-		OnReport:  s.newReportHandler(),
-		Logger:    s.logger,
+		IsStarved: s.newStarvationCheck(), LacksCPUTime: s.lacksCPUTime.Load,
+		OnReport: s.newReportHandler(),
+		Logger:   s.logger,
 	})
 	return nil
 }

@@ -41,11 +41,16 @@ func (s *server) newHedgeFilter() func(context.Context, ingest.SegmentID) bool {
 	}
 }
 
-// updateWorkerHedges forbids workers' hedges while this server lacks CPU time or bandwidth for a reason that the others share. Each
-// hedge would cost one of them a TLS handshake and a transfer, and be no faster (journal/survivors.md).
-func (s *server) updateWorkerHedges(view *cluster.View) {
-	isShared := s.controller.IsClusterSaturated() || slices.ContainsFunc(view.Servers, func(server cluster.Server) bool { return !server.IsResponsive() })
-	s.forbidsWorkerHedges.Store(s.health.HasLongQueues() || isShared && view.GetSelf().IsResponsive() && s.admission.LacksCPUHeadroom())
+// updateCPUShortage sets lacksCPUTime once requests queue for the cores, or already when a survivor has no headroom. Workers' hedges,
+// second attempts and short slices would each cost a transfer, often a TLS handshake, and be no faster (journal/survivors.md).
+func (s *server) updateCPUShortage(view *cluster.View) {
+	isShared := s.controller.IsClusterSaturated() || len(view.ListEligible(0)) < len(view.Servers)
+	s.lacksCPUTime.Store(view.GetSelf().IsResponsive() && (s.admission.HasCPUQueue() || isShared && s.admission.LacksCPUHeadroom()))
+}
+
+// hasLongQueues reports whether transfers are late because of this server's own links or cores.
+func (s *server) hasLongQueues() bool {
+	return s.lacksCPUTime.Load() || s.health.HasLongQueues()
 }
 
 // queryPendingSegments reports for each segment whether a responsive server has a request for it in progress.

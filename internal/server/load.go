@@ -144,6 +144,8 @@ func (s *server) measureLoad(ctx context.Context) {
 		storage, now := s.replica.GetStatus(), monotonic.Now()
 		elapsed := now - previousTime
 		load := s.environment.Machine.Measure(elapsed)
+		channels := s.shards.ListLiveChannels()
+		s.pacer.ReserveCacheRate(channels)
 		viewerCPU := s.pacer.AddSample(elapsed, load.BusyShare) / s.environment.Machine.GetCores()
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(load.OwnCores, readLiveHeap(), writeRate)
@@ -162,10 +164,10 @@ func (s *server) measureLoad(ctx context.Context) {
 		}
 		view, _ := s.membership.GetView()
 		s.admission.AddSample(now, admission.Sample{
-			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: s.shards.ListLiveChannels(),
+			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: channels,
 			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
 		})
-		s.updateWorkerHedges(view)
+		s.updateCPUShortage(view)
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}

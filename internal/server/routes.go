@@ -76,7 +76,7 @@ func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWrite
 func classifyWorkerRequest(r *http.Request) admission.Class {
 	switch r.URL.Path {
 	case workerproto.SessionPath:
-		return admission.ClassWorker
+		return admission.ClassJoin
 	case workerproto.ThumbnailPath:
 		return admission.ClassSheddable
 	}

@@ -49,5 +49,5 @@ func TestLowestRenditionHasItsOwnQueueForTheCores(t *testing.T) {
 	}
 	require.Equal(t, admission.ClassWorker, classifyTransfer(job.LowestRendition|job.NewRenditionSet(1)))
 	require.Equal(t, admission.ClassSheddable, classifyTransfer(job.NewRenditionSet(3)))
-	require.Equal(t, admission.ClassWorker, classifyWorkerRequest(httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerproto.SessionPath, nil)))
+	require.Equal(t, admission.ClassJoin, classifyWorkerRequest(httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerproto.SessionPath, nil)))
 }

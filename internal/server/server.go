@@ -82,13 +82,13 @@ type server struct {
 	reporter   *webhook.Reporter
 	webhooks   *webhook.Sender // Nil without a webhook secret.
 
-	isStarted           atomic.Bool
-	forbidsWorkerHedges atomic.Bool   // See updateWorkerHedges.
-	startEnded          chan struct{} // Closed when start returns.
-	wasReady            atomic.Bool
-	drain               drainState
-	clients             sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
-	capacity            capacity
+	isStarted    atomic.Bool
+	lacksCPUTime atomic.Bool   // See updateCPUShortage.
+	startEnded   chan struct{} // Closed when start returns.
+	wasReady     atomic.Bool
+	drain        drainState
+	clients      sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
+	capacity     capacity
 
 	neighbors     neighborReports
 	conflicts     conflictingKeys

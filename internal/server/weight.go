@@ -103,8 +103,6 @@ func (s *server) describeCapacityLayout(view *cluster.View) admission.Layout {
 		memberZones = append(memberZones, zone)
 	}
 	layout := admission.DescribeLayout(view, memberZones)
-	if s.shards.HasPendingTakeover() {
-		layout.UnusedWeight = 0
-	}
+	layout.HasPendingTakeover = s.shards.HasPendingTakeover()
 	return layout
 }

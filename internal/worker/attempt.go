@@ -35,6 +35,8 @@ type attempt struct {
 	encodeStart time.Time
 	encodeTime  time.Duration
 	isReported  bool // A heartbeat has carried the final state.
+	// awaitedResponseCount is that of the fetches that postpone the call of cancel. See protectConnection.
+	awaitedResponseCount int
 }
 
 func (w *Worker) startAttempt(ctx context.Context, capability, server string, thumbnails []job.Bundle) error {

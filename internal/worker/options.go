@@ -102,7 +102,8 @@ func (o *Options) newTransport() *http.Transport {
 		IdleConnTimeout:       3 * timing.Session,
 		// A slot usually has one fetch and one upload. But an upload lasts until its commit, so jobs
 		// that are shorter than the commit interval need more, or the connections limit the throughput.
+		// So does a server that is late. Only IdleConnTimeout closes them, since it would pay a handshake for each successor.
 		MaxConnsPerHost:     8 * o.Slots,
-		MaxIdleConnsPerHost: 2 * o.Slots,
+		MaxIdleConnsPerHost: 8 * o.Slots,
 	}
 }

@@ -25,7 +25,7 @@ func (w *Worker) setState(a *attempt, state workerproto.State) {
 		notify.Send(w.heartbeatDue)
 	}
 	a.state = state
-	if state.IsFinal() {
+	if state.IsFinal() && a.awaitedResponseCount == 0 {
 		a.cancel()
 	}
 	w.startEncodes()

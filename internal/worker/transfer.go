@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -26,6 +27,8 @@ const (
 	maxTransferTries   = 8
 	minTransferBackoff = timing.Poll
 	maxTransferBackoff = timing.Failure
+	// maxDrainedInputSize costs a server less to send than the TLS handshake that follows an interrupted response.
+	maxDrainedInputSize = 256 << 10
 )
 
 // direction separates the fetches from the uploads, because a fault of the network may affect only one.
@@ -142,8 +145,28 @@ func (w *Worker) probeServer(ctx context.Context, server endpoint, limit time.Du
 	return nil
 }
 
+// protectConnection keeps the end of an attempt from interrupting a request with the returned context, from when that has a
+// connection until endProtection. HTTP/1.1 would close the connection, so each job that a late server cancels would cost it a handshake.
+func (w *Worker) protectConnection(ctx context.Context, a *attempt) (_ context.Context, endProtection func()) {
+	count := 0 // The transport repeats a request whose connection was stale. It calls GotConn on the request's goroutine.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		count, a.awaitedResponseCount = count+1, a.awaitedResponseCount+1
+	}})
+	return ctx, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if count, a.awaitedResponseCount = 0, a.awaitedResponseCount-count; a.awaitedResponseCount == 0 && a.state.IsFinal() {
+			a.cancel()
+		}
+	}
+}
+
 func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int) (data []byte, err error) {
 	data, _, err = retryTransfer(ctx, w, directionFetch, func(ctx context.Context, server, _ endpoint) (data []byte, err error) {
+		ctx, endProtection := w.protectConnection(ctx, a)
+		defer endProtection()
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.url+workerproto.InputPath+strconv.Itoa(index), nil)
 		if err != nil {
 			return nil, err
@@ -152,6 +175,9 @@ func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int)
 		err = w.doRequest(request, func(response *http.Response) error {
 			if response.ContentLength < 0 || response.ContentLength > int64(maxSize) {
 				return fmt.Errorf("input has Content-Length %d, expected 0 to %d", response.ContentLength, maxSize)
+			}
+			if response.ContentLength > maxDrainedInputSize {
+				endProtection()
 			}
 			data = make([]byte, response.ContentLength)
 			if _, err := io.ReadFull(response.Body, data); err != nil {

@@ -43,6 +43,8 @@ type Options struct {
 	// IsStarved, if set, reports whether this server's clients wait because the machine withholds CPU time.
 	// Probes do not wait behind them, so the server fails the probes instead.
 	IsStarved func() bool
+	// LacksCPUTime, if set, reports whether requests queue for this server's cores, for any reason. It must not block.
+	LacksCPUTime func() bool
 	// CountSentBytes, if set, returns what this server has sent since its start.
 	CountSentBytes func() int64
 	Format         *wire.Format

@@ -51,6 +51,7 @@ func (p *probe) CodeFields(c *wire.Codec) {
 		wire.Int(c, &p.traffic.sentByteCount)
 		wire.Bool(c, &p.traffic.seesQueues)
 		wire.Bool(c, &p.traffic.isBusy)
+		wire.Bool(c, &p.traffic.lacksCPUTime)
 	}
 }
 

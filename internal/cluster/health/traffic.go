@@ -2,7 +2,8 @@ package health
 
 // Where all links are nearly full, each in turn has a long queue. A server that gave up its work for that would
 // fill the next one's link, and the takeover costs bytes too. So a server that sends as much as its neighbors, while
-// those see queues as well, is busy and not faulty (journal/full-links.md).
+// those see queues as well, is busy and not faulty (journal/full-links.md). So is one that lacks CPU time like half of its
+// neighbors (journal/survivors.md).
 
 import (
 	"time"
@@ -28,6 +29,7 @@ type traffic struct {
 	sentByteCount int64 // In windowTicks.
 	seesQueues    bool  // On most of its links.
 	isBusy        bool  // See Monitor.IsBusy.
+	lacksCPUTime  bool  // See Options.LacksCPUTime.
 }
 
 // queueMeter finds queues on one link. It takes only timely probes, because a fault explains late ones too.
@@ -50,9 +52,9 @@ func (q *queueMeter) addRoundTrip(roundTrip time.Duration) {
 // updateTraffic takes the bytes that this server has sent since its start. It requires the mutex.
 func (m *Monitor) updateTraffic(totalByteCount int64) {
 	oldest := &m.totalByteCounts[m.now%windowTicks]
-	own := traffic{sentByteCount: totalByteCount - *oldest}
+	own := traffic{sentByteCount: totalByteCount - *oldest, lacksCPUTime: m.options.LacksCPUTime != nil && m.options.LacksCPUTime()}
 	*oldest = totalByteCount
-	var queuedCount, longQueuedCount, heardCount, confirmingCount int
+	var queuedCount, longQueuedCount, heardCount, confirmingCount, lackingCount int
 	var peerByteCount int64
 	for _, l := range m.links {
 		if l.queues.queuedShare >= minQueuedShare {
@@ -66,15 +68,19 @@ func (m *Monitor) updateTraffic(totalByteCount int64) {
 			if l.traffic.seesQueues {
 				confirmingCount++
 			}
+			if l.traffic.lacksCPUTime {
+				lackingCount++
+			}
 		}
 	}
 	own.seesQueues = 2*queuedCount > len(m.links)
 	own.isBusy = !m.isStarved && 2*confirmingCount > len(m.links) && float64(own.sentByteCount*int64(heardCount)) >= minSentShare*float64(peerByteCount)
+	own.isBusy = own.isBusy || own.lacksCPUTime && lackingCount > 0 && 2*lackingCount >= heardCount
 	m.traffic = own
 	m.hasLongQueues.Store(own.isBusy && 2*longQueuedCount > len(m.links))
 }
 
-// IsBusy reports whether this server carries its share in a cluster whose links all have queues.
+// IsBusy reports whether this server carries its share in a cluster whose links all have queues, or whose cores do.
 func (m *Monitor) IsBusy() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

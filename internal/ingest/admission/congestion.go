@@ -45,7 +45,9 @@ func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
 	isCPUFull := c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool {
 		return m.computeCPUShare() > saturatedShare && m.usage[WriteLatency]+m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued/2)
 	})
-	if isCPUFull && c.hasUnusedWeight() && c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom {
+	// The prediction takes 12 s to notice that others use the cores.
+	hasCPUQueue := c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool { return m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued) })
+	if c.hasUnusedWeight() && (hasCPUQueue || isCPUFull && c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom) {
 		return CPUQueue, true
 	}
 	if !c.IsCongested() || !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) && c.GetPressure().PredictedCPUShare <= maxCPUShareWithRoom {
@@ -57,7 +59,7 @@ func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
 	return WriteLatency, true
 }
 
-// hasUnusedWeight reports whether this server carries part of another's share.
+// hasUnusedWeight reports whether this server carries part of another's share, or is taking it over.
 func (c *Controller) hasUnusedWeight() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -13,26 +13,38 @@ import (
 // Class is a kind of clients' work that has its own queue for the cores.
 type Class int
 
-// The classes. See yieldCounts for their rates.
+// The classes. See classRates for their rates.
 const (
 	ClassSource Class = iota
-	// ClassWorker is a join, or a transfer for the lowest rendition.
+	// ClassWorker is a worker's transfer for the lowest rendition.
 	ClassWorker
 	// ClassSheddable is any other transfer of a worker.
 	ClassSheddable
 	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
 	ClassStart
+	// ClassJoin is the start of a worker's session. One that times out loses its connection, whose handshake cost far more.
+	ClassJoin
 	classViewer
 	classHandshake
 	classWorkerHandshake
 	classCount
 )
 
-// yieldCounts holds the rounds of the Go scheduler that a request of each class waits at the head of its queue. The
-// class's rate on a saturated server is inversely proportional. At equal rates, sources got a sixth of the starts
-// and queued for seconds (journal/survivors.md). A round costs nothing if no other goroutine is runnable.
-var yieldCounts = [classCount]int{
-	ClassSource: 1, ClassWorker: 3, ClassSheddable: 12, ClassStart: 12, classViewer: 2, classHandshake: 3, classWorkerHandshake: 8,
+// classRate lets slotCount requests per core wait at the head of a class's queue, each for roundCount rounds of the Go
+// scheduler. A round costs nothing if no other goroutine is runnable.
+type classRate struct{ slotCount, roundCount int }
+
+// classRates follow the requests that one segment needs, so that the queues of what can be shed or refused grow first. Handshakes
+// are not among those: the lowest rendition waits for them. More slots lengthen the run queue (journal/survivors.md).
+var classRates = [classCount]classRate{
+	ClassSource:          {slotCount: 1, roundCount: 1},
+	ClassWorker:          {slotCount: 2, roundCount: 1},
+	ClassSheddable:       {slotCount: 1, roundCount: 12},
+	ClassStart:           {slotCount: 1, roundCount: 12},
+	ClassJoin:            {slotCount: 1, roundCount: 1},
+	classViewer:          {slotCount: 4, roundCount: 1},
+	classHandshake:       {slotCount: 1, roundCount: 1},
+	classWorkerHandshake: {slotCount: 1, roundCount: 1},
 }
 
 // gate keeps the backlog of a busy server out of the Go scheduler's run queue. There, each step of a
@@ -47,7 +59,7 @@ type gate struct {
 
 func (g *gate) setCores(cores float64) {
 	for class := range g.semaphores {
-		g.semaphores[class] = make(chan struct{}, int(math.Ceil(cores)))
+		g.semaphores[class] = make(chan struct{}, int(math.Ceil(cores))*classRates[class].slotCount)
 	}
 }
 
@@ -57,7 +69,7 @@ func (p *Pacer) ActivateGate() {
 }
 
 // WaitForCore returns when a request may start. It must yield to the runnable goroutines first, and
-// one request per class and core does so at a time. So the longer the run queue is, the fewer start.
+// few requests per class and core do so at a time. So the longer the run queue is, the fewer start.
 func (p *Pacer) WaitForCore(class Class) { p.gate.waitForCore(class, nil) }
 
 // waitForCore returns false if timeout fires before the request is at the head of its queue.
@@ -71,7 +83,7 @@ func (g *gate) waitForCore(class Class, timeout <-chan time.Time) bool {
 	case <-timeout:
 		return false
 	}
-	for range yieldCounts[class] {
+	for range classRates[class].roundCount {
 		runtime.Gosched()
 	}
 	<-g.semaphores[class]

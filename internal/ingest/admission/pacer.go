@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -21,12 +22,15 @@ const (
 	// handshakeTokens is the cost of a new connection with TLS.
 	handshakeTokens = 25
 	maxBurst        = 256 * requestTokens
-	// guaranteedShare of the cores is never denied to viewers, and as much again to each kind of handshake. It covers
-	// a CDN that reads everything once.
+	// cacheRequestCount is a playlist and an object for the source and for each of four renditions, per segment or part.
+	cacheRequestCount, partsPerSegment = 10, 8
+	// guaranteedShare of the cores is never denied to viewers, and as much again to each kind of handshake.
 	guaranteedShare = 0.2
 	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
 	saturatedShare, targetShare = 0.92, 0.85
 	maxGrowthFactor             = 1.25
+	// workerHandshakeTimeout, for the rate and again for a core, ends before the worker gives up. A refused worker dials again at once.
+	workerHandshakeTimeout = timing.Failover
 )
 
 var errHandshakeRate = errors.New("server is saturated, and has its limit of TLS handshakes")
@@ -52,6 +56,20 @@ func NewPacer(cores float64) *Pacer {
 	return p
 }
 
+// ReserveCacheRate guarantees viewers the requests of a cache that reads everything of channels once, if that exceeds
+// guaranteedShare. Renditions are then shed before playlists wait. It belongs to the caller of AddSample.
+func (p *Pacer) ReserveCacheRate(channels []LiveChannel) {
+	tokens := 0
+	for _, live := range channels {
+		requestCount := cacheRequestCount
+		if live.HasLowLatency {
+			requestCount *= 1 + partsPerSegment
+		}
+		tokens += requestCount*(requestTokens+1) + 2*live.SegmentSize/bytesPerToken // The ladder is about as large as the source.
+	}
+	p.viewers.minRate = max(p.handshakes.minRate, float64(tokens)/media.TargetDuration.Seconds())
+}
+
 // Wait returns when a request may proceed: with size 0 at its start, and again to send size bytes.
 func (p *Pacer) Wait(ctx context.Context, size int) error {
 	if err := p.link.waitForBytes(ctx, size); err != nil {
@@ -67,7 +85,9 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 		}
 	}
 	p.viewers.tokenCount.Add(int64(tokens))
-	p.WaitForCore(classViewer)
+	if size == 0 {
+		p.WaitForCore(classViewer)
+	}
 	return nil
 }
 
@@ -76,11 +96,11 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 // time out: the head of a long queue would belong to clients that have given up. Workers have
 // their own rate and queue, so that the publishers of a failed server do not wait behind its workers.
 func (p *Pacer) WaitForHandshake(ctx context.Context, isWorker bool) error {
-	handshakes, class := &p.handshakes, classHandshake
+	handshakes, class, timeout := &p.handshakes, classHandshake, timing.Failure
 	if isWorker {
-		handshakes, class = &p.workerHandshakes, classWorkerHandshake
+		handshakes, class, timeout = &p.workerHandshakes, classWorkerHandshake, workerHandshakeTimeout
 	}
-	err := waitUntil(ctx, timing.Failure, errHandshakeRate, func() bool {
+	err := waitUntil(ctx, timeout, errHandshakeRate, func() bool {
 		limiter := handshakes.limiter.Load()
 		return limiter == nil || limiter.AllowN(time.Now(), handshakeTokens)
 	})
@@ -88,7 +108,7 @@ func (p *Pacer) WaitForHandshake(ctx context.Context, isWorker bool) error {
 		return err
 	}
 	handshakes.tokenCount.Add(handshakeTokens)
-	if !p.gate.waitForCore(class, time.After(timing.Failure)) {
+	if !p.gate.waitForCore(class, time.After(timeout)) {
 		return errHandshakeRate
 	}
 	return nil

@@ -67,6 +67,12 @@ func (c *Controller) IsCPUBusy() bool {
 	return c.model.listSamples(SampleInterval)[0].computeCPUShare() > targetShare
 }
 
+// HasCPUQueue reports whether requests have waited for a core during pressureDuration. A late transfer is then no sign
+// of a bad worker or path, and a second attempt would only lengthen the queue.
+func (c *Controller) HasCPUQueue() bool {
+	return !c.holdsForDuration(pressureDuration, func(m measurement) bool { return m.usage[CPUQueue] <= ComputeLatencyShare(writelatency.Queued/2) })
+}
+
 // IsLoaded reports whether the channels use so much CPU time that the clients of a failed peer would queue for it.
 func (c *Controller) IsLoaded() bool {
 	return c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom/2

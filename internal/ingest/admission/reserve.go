@@ -10,8 +10,10 @@ type Layout struct {
 	ServerCount int // Registered servers.
 	// ZoneSize is the number of servers in the largest zone whose loss the cluster can survive, or 0.
 	ZoneSize int
-	// UnusedWeight is the capacity that failures, drains and deratings have taken out of use, once the others carry its channels.
+	// UnusedWeight is the capacity that failures, drains and deratings have taken out of use.
 	UnusedWeight float64
+	// HasPendingTakeover is set until the others carry the channels of that capacity.
+	HasPendingTakeover bool
 }
 
 // DescribeLayout returns the layout of view. memberZones has the zone of each etcd member.
@@ -36,5 +38,8 @@ func DescribeLayout(view *cluster.View, memberZones []string) Layout {
 func (l Layout) computeUsableShare() float64 {
 	serverCount := float64(max(3, l.ServerCount)) // Fewer than three servers survive no loss, but need room for bursts all the same.
 	reserve := float64(max(1, l.ZoneSize))
+	if l.HasPendingTakeover {
+		return (serverCount - reserve) / serverCount
+	}
 	return (serverCount - reserve) / (serverCount - min(l.UnusedWeight, reserve))
 }

@@ -40,7 +40,7 @@ type Update struct {
 	Assignments []string
 	// MoveTo, unless its name is empty, ends the session and names the worker's next server.
 	MoveTo Server
-	// ForbidsHedges, from version 3 on, says that transfers are slow because all servers lack CPU time. It holds until the next Update.
+	// ForbidsHedges, from version 3 on, says that transfers are slow because the servers lack CPU time or bandwidth. It holds until the next Update.
 	ForbidsHedges bool
 	// Thumbnails, from version 4 on, are the bundles among Assignments whose encodes should also yield one; see ThumbnailPath.
 	Thumbnails []job.Bundle

@@ -188,9 +188,13 @@ func (d *Dispatcher) ReleaseChannel(id channel.ID) {
 	d.tracker.ReleaseChannel(id)
 }
 
-// AddJob queues a job. If it is open already, only its deadline changes.
+// AddJob queues a job. If it is open already, only its deadline changes. A saturated server drops those whose transfers
+// it would refuse: each would hold a worker's connection in a queue, and the worker's next job would need a new one.
 func (d *Dispatcher) AddJob(newJob job.Job) {
 	d.mutex.post(func() {
+		if newJob.ID.Rendition > 0 && d.mustGiveUp(newJob.ID.Channel) {
+			return
+		}
 		d.scheduler.AddJob(monotonic.Now(), newJob)
 		d.recordLatestJob(newJob)
 	})

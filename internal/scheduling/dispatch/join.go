@@ -51,7 +51,7 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 		joinToken:     httpapi.GetBearerToken(r),
 		stream:        workerproto.NewStream(connection, version, workerproto.MaxHeartbeatSize),
 		signer:        d.signer,
-		forbidsHedges: d.options.ForbidsHedges,
+		forbidsHedges: d.options.HasLongQueues,
 		isNew:         r.Header.Get(workerproto.NewWorkerHeader) != "",
 	}
 	for _, server := range view.Servers {

@@ -75,10 +75,9 @@ type Options struct {
 	GetEfforts func() shedding.Efforts
 	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.
 	GetBottleneck func() shedding.Bottleneck
-	// HasLongQueues, if set, reports whether the links are too full for hedges, short slices and the usual rate of checks.
+	// HasLongQueues, if set, reports whether the links or cores are too full for hedges, short slices and the usual rate
+	// of checks. It is called for each message to a worker.
 	HasLongQueues func() bool
-	// ForbidsHedges, if set, returns workerproto.Update.ForbidsHedges. It is called for each message.
-	ForbidsHedges func() bool
 	// IsProtected reports whether a channel, of any owner, is shed after the others.
 	IsProtected func(channel.ID) bool
 	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,15 +22,36 @@ func TestOverloadedServerKeepsTheJobsOfProtectedChannels(t *testing.T) {
 }
 
 func TestOverloadedServerGivesUpAllButTheLowestRendition(t *testing.T) {
-	c := startCluster(t, func(o *dispatch.Options) { o.GetBottleneck = getCPUBottleneck })
+	var isSaturated atomic.Bool
+	c := startCluster(t, func(o *dispatch.Options) {
+		o.GetBottleneck = func() shedding.Bottleneck {
+			if isSaturated.Load() {
+				return shedding.BottleneckCPU
+			}
+			return ""
+		}
+	})
 	server := c.servers[0]
-	w := c.startWorker("one", &testWorker{})
 	higher, lowest := c.createJobs(server, 2)[1], c.createJobs(server, 1)[0]
 	server.AddJob(higher)
+	server.GetStatus() // Runs the posted AddJob.
+	isSaturated.Store(true)
+	w := c.startWorker("one", &testWorker{})
 	c.waitUntil("the higher job is assigned", func() bool { return server.sumCounter(t, "sparecast_jobs_assigned_total") > 0 })
 	server.AddJob(lowest)
 	c.requireResult(lowest, "one")
 	require.EqualValues(t, 1, server.fetchCount.Load())
 	c.waitUntil("the worker has the answer to its upload", func() bool { return len(w.listUploads()) > 0 })
 	require.Len(t, w.listUploads(), 1)
+}
+
+func TestOverloadedServerAssignsOnlyTheLowestRendition(t *testing.T) {
+	c := startCluster(t, func(o *dispatch.Options) { o.GetBottleneck = getCPUBottleneck })
+	server := c.servers[0]
+	jobs := c.addJobs(server, 2)
+	w := c.startWorker("one", &testWorker{})
+	c.requireResult(jobs[0], "one")
+	c.waitUntil("the worker has the answer to its upload", func() bool { return len(w.listUploads()) > 0 })
+	require.Len(t, w.listUploads(), 1)
+	require.EqualValues(t, 1, server.sumCounter(t, "sparecast_jobs_assigned_total"))
 }

@@ -25,7 +25,7 @@ type session struct {
 	isNew           bool             // The worker has sent workerproto.NewWorkerHeader.
 	stream          *workerproto.Stream
 	signer          *workerproto.Signer
-	forbidsHedges   func() bool      // Options.ForbidsHedges.
+	forbidsHedges   func() bool      // Options.HasLongQueues.
 	encoderSettings encoder.Settings // As sent in the welcome.
 	// expectedOutputCount is the number of parts sent, less that of the messages about streams. Only an excess of those is rate limited.
 	expectedOutputCount atomic.Int64

@@ -21,7 +21,7 @@ const (
 
 func (s *Scheduler) isCongested() bool { return s.now < s.congestedUntil }
 
-// ReportCongestion tells the scheduler that the server's links are nearly full, before many transfers are late.
+// ReportCongestion tells the scheduler that the server's links or cores are nearly full, before many transfers are late.
 func (s *Scheduler) ReportCongestion(now time.Duration) {
 	s.congestedUntil = max(s.congestedUntil, now+congestionHold/4)
 }
