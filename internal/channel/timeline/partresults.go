@@ -20,6 +20,10 @@ import (
 // minPartDelay is what the lookahead delays all parts by but a segment's last. A viewer who joins at an earlier one has less buffer.
 const minPartDelay = 500 * time.Millisecond
 
+// minSinglePartDuration is the shortest last part that is listed without its predecessor. hls.js takes a segment that lacks
+// 0.2 s, plus the lead of its PTS, for buffered. If it learns of such a part while it parses the previous one, it stops loading.
+const minSinglePartDuration = 400 * time.Millisecond
+
 // variantParts is the state of a segment whose renditions have parts.
 type variantParts struct {
 	renditions []renditionParts // By ladder index.
@@ -212,11 +216,13 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 		return records
 	}
 	draft := *source.variants
-	if sequence < c.GetNextSequence() { // Its entries' deadline is later by the extension, and appends must stay even.
+	isComplete, lastIndex := sequence < c.GetNextSequence(), len(source.Parts)-1
+	if isComplete { // Its entries' deadline is later by the extension, and appends must stay even.
 		draft.newestDueAt += draft.extension
 	}
+	var batch []Record
 	for index := draft.getCount(); index < len(source.Parts); index++ {
-		if index == len(source.Parts)-1 && source.selectedCount > 0 && !c.hasReached(draft.newestDueAt, now) {
+		if index == lastIndex && source.selectedCount > 0 && !c.hasReached(draft.newestDueAt, now) {
 			return records
 		}
 		decisions := draft.decideNextPart(source, func(rendition int) bool {
@@ -230,10 +236,14 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 			return records
 		}
 		draft.appendPart(decisions)
+		batch = append(batch, Record{Kind: KindVariantPart, Channel: c.id, Sequence: sequence, partIndex: index, partDecisions: decisions})
+		if isComplete && index == lastIndex-1 && source.Parts[lastIndex].Duration < minSinglePartDuration {
+			continue
+		}
 		for rendition := range source.variants.renditions {
 			source.variants.renditions[rendition].proposed = job.NewPartMask(0, index+1)
 		}
-		records = append(records, Record{Kind: KindVariantPart, Channel: c.id, Sequence: sequence, partIndex: index, partDecisions: decisions})
+		records, batch = append(records, batch...), nil
 	}
 	if s := c.findSegment(sequence); s != nil {
 		for rendition := range s.entries {

@@ -363,6 +363,43 @@ func TestPartsAddLittleToTheLog(t *testing.T) {
 	}
 }
 
+// See journal/bugs/hlsjs-stops-before-a-short-part.md.
+func TestShortLastPartIsListedWithItsPredecessor(t *testing.T) {
+	for _, test := range []struct {
+		lastDuration time.Duration
+		hasResults   bool
+		expected     []int // Each number of listed parts, from the save of the last part on.
+	}{
+		{lastDuration: 200 * time.Millisecond, hasResults: true, expected: []int{6, 8}},
+		{lastDuration: 350 * time.Millisecond, expected: []int{6, 8}},
+		{lastDuration: minSinglePartDuration, hasResults: true, expected: []int{6, 7, 8}},
+	} {
+		o := newOwnerWithPartJobs(t)
+		o.save(o.newPartSource("a", 0, 8), 1)
+		require.NoError(t, o.offerParts(0, 0, 0, 8))
+		for partCount := 1; partCount < 8; partCount++ {
+			o.advance(testPart.Duration)
+			if o.save(o.newPartSource("a", 1, partCount), 1); partCount > 1 {
+				require.NoError(t, o.offerParts(1, 0, 0, partCount-1))
+			}
+		}
+		o.advance(test.lastDuration)
+		source := o.newPartSource("a", 1, 8)
+		source.Parts[7].Duration = test.lastDuration
+		source.Info.Duration = media.SumParts(source.Parts).Duration
+		o.save(source, 1)
+		if test.hasResults {
+			require.NoError(t, o.offerParts(1, 0, 0, 8))
+		}
+		var counts []int
+		for end := o.now + PartHoldBack - test.lastDuration; o.now < end; o.advance(commitInterval) {
+			counts = append(counts, len(o.follower.GetPartPlaylist(0, o.windowID).ListParts(1)))
+		}
+		require.Equal(t, test.expected, slices.Compact(counts), "%+v", test)
+		o.requireVariantsAt(PartPosition{Sequence: 2})
+	}
+}
+
 func TestHandoverKeepsThePartsDeadlines(t *testing.T) {
 	o := newOwnerWithPartJobs(t)
 	o.save(o.newPartSource("a", 0, 8), 1)
