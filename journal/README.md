@@ -126,6 +126,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [virtual-time](virtual-time.md): whole servers in virtual time
 - [independent-check](independent-check.md): a second check with its own clients and rules
 - [flaky-tests](flaky-tests.md): tests that failed on a busy machine
+- [real-time-suites](real-time-suites.md): the stages of CI with real processes, under stalls and a slow disk
 - [test-changes](test-changes.md): whether replaced tests are as strict
 
 ## Reviews and runs

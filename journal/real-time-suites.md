@@ -1,0 +1,34 @@
+# The real-time suites on a noisy machine
+
+## Problem
+
+After `make test`, `.ci/run` runs five stages with real processes in real time: the smoke run, the short fault set, a part of
+the players' tests, the dashboard's tests and the installation. They must not fail because the VM is briefly slow, and no limit of the product may be relaxed.
+
+## Method
+
+Everything ran on 6 cores of a 32-core VM whose disk was shared with builds and other tests. A script sent `SIGSTOP` to the whole
+process tree, or to one random process, for 0.1 s to at most 0.6-1.0 s, on average every 2 to 10 s. Two probes ran beside the tests: the
+CPUs' steal time, and one `fdatasync` of 64 bytes every 0.25 s.
+
+## Causes
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The disk | While builds were written back, `fdatasync` took up to 2.8 s, for 10 to 15 s at a time. All servers of a local cluster share that disk, so it is not one failure. Six of six runs of `TestFailuresOfAServerWithAllRoles` failed in such periods, with sources up to 15 s late. | `.ci/run` sets `TMPDIR=/dev/shm`, and runs the store's tests on the real filesystem too. The players' clusters keep their data in `TMPDIR`. |
+| The load tool's rule about its own timers | It alone failed two of three smoke runs, and two fault tests. | `--allow-lag` in the smoke run and the short set, which use no figures. Violations, stalls and the limit on unjudged entries still fail them. `make test-faults` keeps the rule. |
+| The link proxies run in the test's process | When only that process stopped for 0.56 s, all four servers found themselves isolated, and an upload of the rolling restart got 503. | Only tests with faults of links have proxies. |
+| A browser that gets no CPU time shows no frames | Both `worker-killed` cases failed; in the first, each viewer had 0.7 s of "stall". | With `STALLS=underruns`, a late frame counts only if the buffer ended within 1 s of it. `make test-players` still counts every late frame. The limit of 0.5 s is the same. |
+
+`STALLS=underruns` misses a brief freeze or skip inside buffered media, such as a decoder's. It still finds a player that has stopped.
+
+## Rejected
+
+Judging only losses and wrong answers in the short fault set would suit any machine. But these runs are CI's only check of the time limits
+with real etcd and real sockets, and the limits held through the injected stalls once the causes above were gone.
+
+## What remains
+
+A run can still fail if the machine lacks CPU time for seconds. With the 6 cores saturated by other tests, `TestLostCopiesAreRepaired` once had
+8 gaps in the lowest rendition; the cause is inferred from the servers' logs, and the assertion now names the gaps' seconds.
+In the audit, on 6 saturated cores, the repair after two empty disks took over the allowed minute, because a busy server limits it to a tenth of its writes. On 9 cores that fault took 1.6 s, at the start of a run.
