@@ -38,3 +38,14 @@ After the change: no regression in 1,739 updates (`sendfile` off, on, and TLS), 
 
 `listen.viewer` takes TLS and plaintext on one port. An edge cannot switch all its origins at the instant of their upgrade, and a cache on the same machine needs no TLS.
 The secret is what needs protection, so it is refused in plaintext from another machine.
+
+## Request rates
+
+Release 0.3.0, on a 32 vCPU AMD EPYC VM. They were not measured again for release 0.4.0.
+
+| Benchmark | Three runs |
+| --- | --- |
+| `make bench-edge VIEWERS_FLAGS='-rates 110000'`: playlist requests/s answered | 113,000; 112,500; 109,600 |
+| Of those, reached the origin | 6,000; 6,000; 6,100 |
+| Older playlists | 0 |
+| `make bench-origin` at 15,000 requests/s on a busy machine: answered per added core | 10,200; 11,400; 11,400 |

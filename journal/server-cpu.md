@@ -108,3 +108,7 @@ The ranges overlap, so the gain of 6% is not established. The three failed runs 
 Huge pages for the Go heap gained nothing (10.9 against 10.8 ms, small payloads, side by side). With one processor, sending and receiving bytes is 10.4 of 21 ms:
 2.6 to workers, 2.3 to peers, 2.2 to viewers and 3.3 received. etcd is about 2 ms, and nothing else exceeds 1.1 ms. Zero copy was not tried again. It is safe only where an
 answer proves that the bytes were consumed, which is the second copy: 5.8 of the 20 MB sent, or an estimated 0.8 ms, and nothing with TLS.
+
+## Settings in release 0.3.0
+
+At 40 segments/s, a `commit_interval` of 50 ms cost about 2 ms more per segment, `GOMAXPROCS=8` about 6 ms, and `KEEP_TIMER_SLACK` about 6 ms.
