@@ -48,6 +48,7 @@ Three servers with TLS, the load tool and SeaweedFS 4.18 shared three cores of a
 | A page of 100 or 1,000 among 100,000 recordings | 4 to 9 ms; once 95 ms, just after the restore |
 | Backup; restore of 30,000 channels and 100,000 recordings; a server's start with them | 0.5; 14; 2 s |
 | Clip of 30; 60; 120 s of 6 Mbit/s with renditions, on S3 | 0.7; 1.0; 1.7 to 2.5 s |
+| Clip of 120 s (280 MB written) on two shared cores: SeaweedFS; an HTTPS server that keeps files in memory | 2.1 to 3.5 s, with 3.5 core-seconds in SeaweedFS and 0.7 in the server; 0.5 to 1.4 s |
 | From an RTMP publisher's end to `ready` | 4.6 s |
 | Checksums of 3 MB in the CPU's cache (`BenchmarkChecksums`): write; read with its copies | 0.04; 0.21 ms |
 | Replay of ten segments of an unrecorded channel at a takeover (`BenchmarkReplay`) | 58 µs without the history, 100 to 140 µs with it |

@@ -6,6 +6,8 @@
 
 **Cause.** A track has one configuration, and frames with another were left out.
 
-**Fix.** Each configuration gets a track, the newest first. A browser plays only that one; the HLS clip has all the sound.
+**Fix.** Each configuration gets a track, the one with the most frames first. A browser plays only that one; the HLS clip has all the sound.
 
-**Test.** `TestEachAudioConfigurationGetsATrack`.
+**Tried.** One track with two sample descriptions. FFmpeg decodes it correctly, but Chromium 156 keeps the first rate: after a change from 48 to 44.1 kHz, a tone of 1,000 Hz played at 1,087 Hz. One correct track would need encoding.
+
+**Test.** `TestEachAudioConfigurationGetsATrack`, `TestFirstAudioTrackHasTheMostFrames`.

@@ -27,7 +27,8 @@ type Segment struct {
 }
 
 // Join returns the file. It modifies the segments' timestamps. Parameter sets stay in the frames, so the picture's
-// size may change. An audio track has one sample rate and channel count, so each gets its own track, the newest first.
+// size may change. An audio track has one sample rate and channel count, so each gets its own track. Browsers play only
+// the first, which has the most frames (journal/bugs/mp4-loses-sound.md).
 func Join(segments []Segment) ([]byte, error) {
 	video, audio := joinSamples(segments)
 	if len(video) == 0 {
@@ -50,9 +51,12 @@ func Join(segments []Segment) ([]byte, error) {
 			configs = append(configs, config)
 			if track := buildAudioTrack(audio, config, startPTS); track != nil {
 				presentation.Tracks = append(presentation.Tracks, track)
-				track.ID = len(presentation.Tracks)
 			}
 		}
+	}
+	slices.SortStableFunc(presentation.Tracks[1:], func(a, b *pmp4.Track) int { return len(b.Samples) - len(a.Samples) })
+	for index, track := range presentation.Tracks {
+		track.ID = 1 + index
 	}
 	const indexBytesPerSample = 32
 	var file bytes.Buffer
@@ -105,7 +109,7 @@ func getUnitType(unit []byte) h264syntax.NALUType { return h264syntax.NALUType(u
 func buildVideoTrack(frames []media.Sample, startPTS int64) (*pmp4.Track, error) {
 	const lengthSize = 4
 	codec := new(codecs.H264)
-	track := &pmp4.Track{ID: 1, TimeScale: media.TicksPerSecond, TimeOffset: int32(frames[0].DTS - startPTS), Codec: codec}
+	track := &pmp4.Track{TimeScale: media.TicksPerSecond, TimeOffset: int32(frames[0].DTS - startPTS), Codec: codec}
 	var payload []byte // The writer has consumed it when it asks for the next one.
 	lastDuration := max(1, h264.EstimateFrameTicks(frames))
 	for index, frame := range frames {

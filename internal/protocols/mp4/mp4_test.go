@@ -97,3 +97,19 @@ func TestEachAudioConfigurationGetsATrack(t *testing.T) {
 		require.Len(t, track.Samples, len(segments[0].Audio))
 	}
 }
+
+func TestFirstAudioTrackHasTheMostFrames(t *testing.T) {
+	segments := []Segment{newSegment(t, 0, true), newSegment(t, 4*media.TicksPerSecond, true), newSegment(t, 0, true)}
+	segments[2].Discontinuity = true
+	for _, frame := range segments[2].Audio {
+		frame.Data[3] ^= 0xc0 // The channel configuration changes from 2 to 1.
+	}
+	file, err := Join(segments)
+	require.NoError(t, err)
+	var presentation pmp4.Presentation
+	require.NoError(t, presentation.Unmarshal(bytes.NewReader(file)))
+	require.Len(t, presentation.Tracks, 3)
+	first := presentation.Tracks[1]
+	require.Equal(t, 2, first.ID)
+	require.EqualValues(t, 2, first.Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
+}
