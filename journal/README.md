@@ -75,6 +75,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [false-claims](false-claims.md): workers that overstate their speed or slots
 - [worker-protocol](worker-protocol.md): the control stream and capabilities
 - [guest-worker](guest-worker.md): yielding to the host's own work
+- [burst-pauses](burst-pauses.md): why idle priority delays the host's bursts, and what brief pauses gain
 - [ffmpeg-encoder](ffmpeg-encoder.md): renditions that can replace the source
 - [bundled-encoding](bundled-encoding.md): the cost and quality of encoding slices
 - [picture-verification](picture-verification.md): finding workers that return wrong pictures
@@ -84,6 +85,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [resident-encoder](resident-encoder.md): a resident process that forks for each job
 - [encoder-effort](encoder-effort.md): effort by frame type and content
 - [encoder-cycles](encoder-cycles.md): where a segment's cycles go, and what limits them
+- [channels-per-core](channels-per-core.md): three versions on a clip that none was tuned on
 - [slow-effort](slow-effort.md): idle capacity for the most watched channels
 - [encoder-sandbox](encoder-sandbox.md): confining the encoder without privileges
 

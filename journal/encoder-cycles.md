@@ -69,4 +69,4 @@ The largest encoder had 202 MiB for gameplay and 229 for the desktop. The viewer
 - **x264 trades at a fixed rate.** From `subme=0` to 6, a point of bitrate buys 2 to 5% of its time. The gameplay has 2 points left.
 - **Economy and desktops are bound by the decoder,** the scaler and fresh memory: 2.1 of the 4.3 core-seconds that 2.6 times allows at a utilization of 90%.
 - **A cluster** loses 1.4% in the worker and 2 to 3% to whole channels. Its calibration drifts by 10%, which is also the spread of the loss trials.
-- **The lender's slowdown** comes from [the kernel's load balancing](bugs/bursts-wait-beside-idle-encoders.md), and release 0.3.1 has it too. The encoders kept 2.5 of 8 cores during a burst.
+- **The lender's slowdown** comes from [the kernel's load balancing](bugs/bursts-wait-beside-idle-encoders.md), and release 0.3.1 has it too. The encoders kept 2.5 of 8 cores during a burst. [Brief pauses](burst-pauses.md) later halved it.

@@ -44,4 +44,16 @@ The line rises only into capacity that was idle for 40 s, and falls at once. Any
 | 0.8, 8, 50% | 2%, 23% | 0.0020; 0.0031 | 2,285; 2,207 | 0.50; 0.54 |
 
 So a mass loss costs slightly more, since running slow attempts are not cancelled. The 99th percentile of a result's time rises from 3.8 s to 4.1 s at load 0.8.
-`TestCoresGoWhereTheViewersAre` checks Zipf 1.1 and 1.4, idle and short of capacity. **No cluster of real workers has selected the effort yet:** their trials had no idle capacity for 40 s.
+`TestCoresGoWhereTheViewersAre` checks Zipf 1.1 and 1.4, idle and short of capacity.
+
+## Real workers
+
+Three channels of 480p30 gameplay had one worker of two cores, at a load of 0.35 to 0.4. Every 16 s, each channel's newest 360p30 segment was decoded; only slow settings divide predicted macroblocks there.
+
+| Run | Result |
+| --- | --- |
+| Default worker, no segments fetched | All on time. The status had slow settings for 20% of the channels and 35% of the viewers on average. |
+| Decoding on the worker's CPUs during the run | The worker changed its slots 15 times, so the cluster shed 360p30, missed 7 of 112 segments of 160p30, and selected no slow settings. |
+| `--dedicated`, decoding afterwards | All on time. From the third sample on, **the most watched channel had 7,217 divided macroblocks per segment and 5% fewer bytes.** The other two never had any. |
+
+[A trial with 1080p60](channels-per-core.md#bitrate-for-equal-ssim) selected it too.

@@ -1,13 +1,14 @@
 # A host's bursts on all cores wait beside idle-priority encoders (open)
 
-- **Symptom.** `bench-workers -own-work` measured 40, 42 and 29% on 8 cores, against a target of 5%. Other VMs had given [9%](../guest-worker.md), and [8 to 22%](../guest-worker.md#bursts-on-all-cores).
+- **Symptom.** `bench-workers -own-work` measured 29 to 53% on 8 cores, against a target of 5%. Other VMs had given [9%, and 8 to 22%](../guest-worker.md).
 - **Cause.** The kernel's load balancing, in release 0.3.1 too. Bursts wait in run queues while encoders run on other CPUs: the job's CPU time hardly grows, and pinning its processes removes the delay.
-  Idle-priority shell loops have the same effect without Sparecast. The worker returns slots, but never suspends a running encode. Why the VMs differ is not known.
+  Idle-priority shell loops have the same effect without Sparecast.
+- **Partial fix.** [Brief pauses of the encoders](../burst-pauses.md) leave 15 to 17%. They do not cover the start of a burst after 10 s of quiet, or work under `nice`.
 - **Workaround.** Pin the host's processes to a CPU each, or keep the worker off their CPUs with an affinity.
-- **Next.** [Suspending the encoders](../guest-worker.md#bursts-on-all-cores) gave 0 to 4%, but needs a count of runnable threads for the worker's own CPUs. The shipped systemd unit was not measured.
-- **Test.** None, because only timing shows it.
+- **Next.** A cheaper poll from a thread of normal weight, so that it can be more frequent. The shipped systemd unit was not measured.
+- **Test.** `TestPauserSuspendsOnlyWhileTheHostsThreadsMayWait` covers the pauses. Only timing shows the delay.
 
-## Measurements
+## Measurements without the pauses
 
 Four CPUs of a busy 32 vCPU VM with Linux 7.3, which also ran three servers and three RTMP publishers of 1080p60 gameplay. The job is that of `-own-work 4:600ms`, 0.3 to 0.4 s alone, timed by a script.
 Each run has 9 or 10 pairs, and a standard error of 7 to 16 points: enough to show that 0.3.1 has the bug, but not to rank the rows. The variants alternated, except for 7bf5519.

@@ -12,7 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 )
 
-// journal/bugs/bursts-wait-beside-idle-encoders.md has the measurements behind each value.
+// journal/burst-pauses.md has the measurements behind each value.
 const (
 	// pauseInterval is two units of the times in /proc/stat.
 	pauseInterval = 2 * clockTick
