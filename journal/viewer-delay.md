@@ -24,7 +24,7 @@ The page plays at 3.8 s, and had 0.3 s of buffer left in the worst such fault.
 
 The page starts a new session at a takeover, and stalled for 0.6 to 2 s. It hung in two of those runs, [which is fixed](bugs/page-waits-for-ever.md).
 
-## Results
+## Results through faults
 
 Medians in seconds, for the source / the rendition. "Workers" is a kill, a pause, and a pause of all for 8 s, which sheds and restores. Runs with a time for the first picture joined before the start.
 
@@ -43,6 +43,38 @@ Medians in seconds, for the source / the rendition. "Workers" is a kill, a pause
 Later joins had a picture after 0.2 to 0.8 s in stock players, and 0.5 to 1.2 s on the page, which first loads its scripts. With three B-frames, hls.js was 5.0 to 5.2 s behind (one run).
 
 **Misses.** SRT holds packets for at least 1 s, since less damages frames at a brief pause. With a keyframe every 4 s, the variants listed the first segment 1.7 to 2 s after the source instead of 0.4 s; that was not traced.
+
+## The releases, alternately
+
+Three rounds, each with one run of every build and player, without faults. The source was 720p30 at 3 Mbit/s without B-frames, with a keyframe every 2 s, by RTMP. Three servers with their data on tmpfs, three workers with two slots and the FFmpeg program,
+the publisher and four viewers shared four cores of an AMD EPYC, which were 54 to 66% idle. Each viewer stayed for 36 s. Two waited for the broadcast's start, and two joined later.
+
+Medians in seconds, for the source / 360p. **None of the 72 viewers stalled or skipped.**
+
+| Build | Player | Later join, s | Delay from the start | First picture | Delay after the later join | Its first picture |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5ad7c24 | hls.js | 17 | 4.73 / 5.40 | 4.69 / 5.37 | 13.24 / 13.18 | 0.20 / 0.14 |
+| 5ad7c24 | hls.js | 18.3 | 5.13 / 5.72 | 5.08 / 5.68 | 14.56 / 14.54 | 0.22 / 0.24 |
+| 5ad7c24 | hls.js | 19.6 | 5.33 / 5.89 | 5.27 / 5.86 | 15.87 / 15.84 | 0.24 / 0.22 |
+| 5d09251 (0.3.1) | hls.js | 17 | 12.71 / 16.11 | 12.66 / 16.05 | 13.51 / 17.39 | 0.49 / 0.38 |
+| 5d09251 (0.3.1) | hls.js | 18.3 | 12.56 / 16.08 | 12.50 / 16.03 | 14.56 / 18.55 | 0.23 / 0.21 |
+| 5d09251 (0.3.1) | hls.js | 19.6 | 12.58 / 16.03 | 12.53 / 16.02 | 15.85 / 19.82 | 0.23 / 0.19 |
+| 89967209, standard | hls.js | 17 | 12.73 / 16.20 | 12.67 / 16.18 | 13.47 / 17.39 | 0.44 / 0.34 |
+| 89967209, standard | hls.js | 18.3 | 12.62 / 16.16 | 12.55 / 16.15 | 14.56 / 18.56 | 0.26 / 0.21 |
+| 89967209, standard | hls.js | 19.6 | 12.51 / 16.07 | 12.48 / 16.05 | 15.86 / 19.83 | 0.25 / 0.19 |
+| 89967209, low | hls.js | 17 | 4.93 / 4.86 | 5.52 / 5.53 | 4.90 / 4.85 | 0.52 / 0.52 |
+| 89967209, low | hls.js | 18.3 | 4.61 / 4.61 | 5.18 / 5.22 | 4.49 / 4.97 | 0.35 / 0.34 |
+| 89967209, low | hls.js | 19.6 | 4.85 / 4.81 | 5.91 / 5.96 | 4.91 / 4.82 | 0.40 / 0.39 |
+| 89967209, low | Shaka | 17 | 4.41 / 4.24 | 6.00 / 6.00 | 4.33 / 4.23 | 0.60 / 0.47 |
+| 89967209, low | Shaka | 18.3 | 4.02 / 3.79 | 5.64 / 5.04 | 3.97 / 3.87 | 0.41 / 0.31 |
+| 89967209, low | Shaka | 19.6 | 3.94 / 4.05 | 5.05 / 5.22 | 4.44 / 4.23 | 0.59 / 0.37 |
+| 89967209, low | Page | 17 | 3.84 / 3.81 | 6.09 / 6.08 | 3.86 / 3.84 | 0.70 / 0.82 |
+| 89967209, low | Page | 18.3 | 3.89 / 3.85 | 5.07 / 5.08 | 3.89 / 3.88 | 0.79 / 0.71 |
+| 89967209, low | Page | 19.6 | 3.95 / 3.94 | 5.41 / 5.31 | 3.83 / 3.83 | 0.55 / 0.52 |
+
+Standard mode has the delay of 0.3.1. At 5ad7c24, a viewer who waited got the first segment at once, and so had no reserve for a late one.
+The page took 6.1 s to the first picture in one round, against a target of 6 s. It starts on the source before its menu can select 360p.
+The first round's run of 5ad7c24 came last, because its workers first got a flag that they do not know. That failure also interrupted the second round, which was started again.
 
 ## The holds
 
