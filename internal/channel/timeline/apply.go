@@ -143,11 +143,24 @@ func (c *Channel) recordBitrate(rendition int, last *segment) {
 		if rendition != SourceIndex && s.entries[rendition].gap != NoGap {
 			break
 		}
-		size, duration = size+s.getObject(rendition).Size, duration+s.Info.Duration
+		size, duration = size+s.computeSize(rendition), duration+s.Info.Duration
 		if s.Discontinuity {
 			break
 		}
 	}
 	peak := &c.broadcast.peakBitrates[rendition+1]
 	*peak = max(*peak, int(float64(size)*8/max(duration, minRunDuration).Seconds()))
+}
+
+// computeSize returns the bytes of an entry that is no gap. With parts, its object holds only those of the last attempt.
+func (s *segment) computeSize(rendition int) (size int) {
+	if rendition == SourceIndex || s.variants == nil {
+		return s.getObject(rendition).Size
+	}
+	for _, run := range s.variants.renditions[rendition].runs {
+		for _, partSize := range run.Sizes {
+			size += partSize
+		}
+	}
+	return size
 }

@@ -129,6 +129,18 @@ func TestGapLastsToTheEndOfTheGOPUnlessAnAttemptResumes(t *testing.T) {
 	}
 }
 
+func TestPeakBitrateCountsThePartsOfEveryAttempt(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.save(o.newPartSource("a", 0, 8), 2)
+	require.NoError(t, o.offerParts(0, 0, 0, 8))
+	require.NoError(t, o.offerParts(0, 1, 0, 6))
+	require.NoError(t, o.offerParts(0, 1, 6, 8))
+	o.advance(testTiming.ResultTimeout)
+	require.Equal(t, "r1@0[0:6] r1@6[0:2]", o.describeEntry(0, 1))
+	const bitrate = 8 * resultPartSize * 8 / 4 // 8 parts in 4 s.
+	require.Equal(t, []int{bitrate, bitrate}, o.follower.broadcast.peakBitrates[1:3])
+}
+
 func TestPartGoesToTheFirstAttemptThatOffersIt(t *testing.T) {
 	o := newOwnerWithPartJobs(t)
 	o.save(o.newPartSource("a", 0, 8), 1)
