@@ -16,7 +16,7 @@ import (
 
 func TestFailuresOfAServerWithAllRoles(t *testing.T) {
 	requireFaultSet(t, "short")
-	r := startRun(t, localcluster.Options{Partitionable: true}, 90*time.Second)
+	r := startRunWithRelapses(t, localcluster.Options{Partitionable: true}, 90*time.Second)
 	for _, f := range []fault{crash, pause, partition, oldDisk, outboundPartition, failingDisk} {
 		r.runFault(f, r.combineRoles(), 4*time.Second)
 	}
@@ -134,7 +134,7 @@ func TestRandomFaults(t *testing.T) {
 // fault interrupts stay silent for more than 10 s after its end.
 func TestSecondFailureRightAfterAPartition(t *testing.T) {
 	requireFaultSet(t, "long")
-	r := startRun(t, localcluster.Options{TLS: true, Partitionable: true}, 110*time.Second)
+	r := startRunWithRelapses(t, localcluster.Options{TLS: true, Partitionable: true}, 110*time.Second)
 	for index, f := range []fault{packetDrop, inboundPacketDrop, packetDrop} {
 		partitioned := r.findLeader()
 		if index == 0 {

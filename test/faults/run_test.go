@@ -26,6 +26,8 @@ const (
 	conditionTimeout = time.Minute
 	// warmUp lets every channel save its first segments.
 	warmUp = 8 * time.Second
+	// relapseTime covers the returns of slow servers, whose wait doubles with each relapse (docs/metadata.md).
+	relapseTime = 30 * time.Second
 
 	// The paused workers deliver different, valid bytes after the owners have changed several times.
 	scenarioFormat = `
@@ -53,7 +55,17 @@ func startRun(t *testing.T, options localcluster.Options, duration time.Duration
 
 // startRunWithChannels starts three workers per channel.
 func startRunWithChannels(t *testing.T, options localcluster.Options, duration time.Duration, channelCount int) *loadRun {
-	return startScenario(t, options, duration, fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, channelCount, 3*channelCount, min(duration*2/3, 3*time.Minute)))
+	return startScenario(t, options, duration, formatScenario(duration, 0, channelCount))
+}
+
+// startRunWithRelapses is startRun for faults that make one server slow repeatedly. Its load continues for relapseTime.
+func startRunWithRelapses(t *testing.T, options localcluster.Options, duration time.Duration) *loadRun {
+	return startScenario(t, options, duration+relapseTime, formatScenario(duration, relapseTime, *channelCount))
+}
+
+// formatScenario returns a scenario whose events depend on duration, and whose load lasts extension longer.
+func formatScenario(duration, extension time.Duration, channelCount int) []byte {
+	return fmt.Appendf(nil, scenarioFormat, duration+extension, *faultSeed, channelCount, 3*channelCount, min(duration*2/3, 3*time.Minute))
 }
 
 // startScenario is startRun with another scenario. Set options.Partitionable only for faults of links: the proxies
