@@ -15,6 +15,7 @@
 
   Blur without a quantizer limit still lost frames at random (9 or 144 levels, for nearly equal radii). Blur adds about 6 levels, so a verifier allows 5 more where its own encode lacks bitrate. Verifiers of 0.3.1 do not.
 - **Very low bitrates.** At 50 kbit/s the moving fractal needed 3.6 times its bitrate, which had counted as noise, and 1.29 times with blur of any radius. Blur is now tried up to five times, and then again with quantizer 64: 9 levels off, at 57 kbit/s.
+- **Remains.** That result depends on the source. The same fractal, encoded by x264 with 1 or 3 threads instead of 8, still loses a frame (68 and 74 levels). It showed as a test failure on two cores. `TestFlashesOfASimilarSourceAreShownAtAVeryLowBitrate` is expected to fail.
 - **Tried.** A limit for every source. Each one that helps flashes lets noise break the ladder's cap. At 480x270 and 134 kbit/s:
 
   | Highest quantizer | Worst frame of flashes, in levels of 255 | Noise from a source of 1.1 Mbit/s, in kbit/s |

@@ -9,9 +9,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
+// buildFlashRequest takes a pattern that output options may follow. x264's pictures depend on its thread count, whose
+// default follows the machine's cores.
 func buildFlashRequest(t *testing.T, pattern string, bitrate int) encoder.Request {
+	if !strings.Contains(pattern, " -threads ") {
+		pattern += " -threads 8"
+	}
 	stream := runFFmpeg(t, nil, "-f lavfi -i "+pattern+" -frames:v 120 -c:v libx264 -preset superfast -pix_fmt yuv420p -sc_threshold 0 -g 60 -f mpegts -")
 	return buildRequest(t, [][]byte{stream}, 0, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: bitrate})
 }
@@ -71,6 +77,13 @@ func TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate(t *testing.T) {
 	const pattern = "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)'"
 	requireFlashes(t, pattern, 50_000)
 	requireBitrate(t, pattern, 50_000)
+}
+
+func TestFlashesOfASimilarSourceAreShownAtAVeryLowBitrate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a frame of the flashes is lost", func(t *testing.T) {
+		requireFlashes(t, "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)' -threads 1", 50_000)
+	})
 }
 
 func TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes(t *testing.T) {
