@@ -71,4 +71,5 @@ Three servers and the load tool shared two cores, with 30,000 signed channels an
 | Servers' cores | 1.12, 1.15, 1.22, 1.00 | 0.86, 0.82, 0.81, 0.82 |
 | Without the tokens: violations; cores | 0; 0.98 | 0; 0.82 |
 
-The remaining ones are `result_delayed`, and are not traced. A garbage collection still takes 0.3 to 0.6 s on one processor. A registry with fewer pointers was not tried.
+Later the host was quieter, and no run had a violation: two of the old build took 0.75 and 0.76 cores, four of the new one 0.59 to 0.65, and three with `GOGC=1000` 0.58 to 0.59.
+The remaining violations above are `result_delayed`, and are not traced. A garbage collection still takes 0.3 to 0.6 s on one processor. A registry with fewer pointers was not tried.

@@ -52,7 +52,7 @@ type putHeader struct {
 type disk struct {
 	directory vfs.Directory
 	getQuota  func() Quota
-	// Reads have their own memory, which a slow viewer may hold.
+	// Reads have their own memory, which a slow upload to the archive may hold.
 	readMemory, writeMemory *semaphore.Weighted
 	maxMemoryBytes          int64
 	directorySyncs          *batch.Group[struct{}, struct{}]

@@ -5,11 +5,11 @@
 package spool
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -129,10 +129,9 @@ func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request, key string) err
 	} else if r.Method == http.MethodHead {
 		return nil
 	}
-	return s.disk.readFile(r.Context(), key, func(content []byte) error {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(computeTimeout(len(content)))) // Fails only without a connection.
+	return s.disk.streamFile(r.Context(), key, func(content *io.SectionReader) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(computeTimeout(int(content.Size())))) // Fails only without a connection.
 		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
-		return nil
+		http.ServeContent(w, r, "", time.Time{}, content)
 	})
 }

@@ -3,6 +3,7 @@ package spool
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 )
 
@@ -164,6 +166,33 @@ func fillSpool(t *testing.T, s *testServer, class Class) (fileCount int) {
 			return fileCount
 		}
 	}
+}
+
+func TestStalledDownloadBlocksNoOther(t *testing.T) {
+	testWithServers(t, []string{"", ""}, func(t *testing.T, servers []*testServer) {
+		content := make([]byte, 2<<20+5) // It exceeds MaxMemoryBytes.
+		for index := range content {
+			content[index] = byte(index % 251)
+		}
+		require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia))
+		local := servers[0].Spool.disk
+		local.getQuota = func() Quota { return Quota{Bytes: 4 << 20} }
+		header := putHeader{contentSize: int64(len(content)), checksum: object.ComputeChecksum(content)}
+		require.NoError(t, local.writeFile(t.Context(), "a/1/clip.mp4", bytes.NewReader(content), header))
+		require.NoError(t, local.streamFile(t.Context(), "a/1/clip.mp4", func(stalled *io.SectionReader) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			require.NoError(t, servers[0].ReadLocal(ctx, testKey, func([]byte) error { return nil }))
+			for _, offset := range []int64{0, streamChunkSize - 1, int64(len(content)) - 1} {
+				body, _, err := servers[1].Open(ctx, "a/1/clip.mp4", offset)
+				require.NoError(t, err)
+				data, err := io.ReadAll(body)
+				require.NoError(t, errors.Join(err, body.Close()))
+				require.True(t, bytes.Equal(content[offset:], data), "other bytes from offset %d on", offset)
+			}
+			require.EqualValues(t, len(content), stalled.Size())
+		}))
+	})
 }
 
 func TestCorruptCopyIsNeverServedAndIsReplaced(t *testing.T) {

@@ -81,35 +81,31 @@ func TestFFmpegDecodesTheSamePicturesAcrossAChangeOfSize(t *testing.T) {
 	require.InDelta(t, 2*44_100*2, len(mpegtstest.RunFFmpeg(t, nil, "-i "+path+" -map 0:a -f s16le -")), 8*1024)
 }
 
-func TestEachAudioConfigurationGetsATrack(t *testing.T) {
-	segments := []Segment{newSegment(t, 0, true), newSegment(t, 0, true)}
-	segments[1].Discontinuity = true
-	for _, frame := range segments[1].Audio {
-		frame.Data[3] ^= 0xc0 // The channel configuration changes from 2 to 1.
+// joinWithMonoEnd returns the audio tracks of segments whose last one has one channel instead of two.
+func joinWithMonoEnd(t *testing.T, segments ...Segment) []*pmp4.Track {
+	last := &segments[len(segments)-1]
+	last.Discontinuity = true
+	for _, frame := range last.Audio {
+		frame.Data[3] ^= 0xc0
 	}
 	file, err := Join(segments)
 	require.NoError(t, err)
 	var presentation pmp4.Presentation
 	require.NoError(t, presentation.Unmarshal(bytes.NewReader(file)))
 	require.Len(t, presentation.Tracks, 3)
-	for index, track := range presentation.Tracks[1:] {
+	return presentation.Tracks[1:]
+}
+
+func TestEachAudioConfigurationGetsATrack(t *testing.T) {
+	stereo := newSegment(t, 0, true)
+	for index, track := range joinWithMonoEnd(t, stereo, newSegment(t, 0, true)) {
 		require.EqualValues(t, 1+index, track.Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
-		require.Len(t, track.Samples, len(segments[0].Audio))
+		require.Len(t, track.Samples, len(stereo.Audio))
 	}
 }
 
 func TestFirstAudioTrackHasTheMostFrames(t *testing.T) {
-	segments := []Segment{newSegment(t, 0, true), newSegment(t, 4*media.TicksPerSecond, true), newSegment(t, 0, true)}
-	segments[2].Discontinuity = true
-	for _, frame := range segments[2].Audio {
-		frame.Data[3] ^= 0xc0 // The channel configuration changes from 2 to 1.
-	}
-	file, err := Join(segments)
-	require.NoError(t, err)
-	var presentation pmp4.Presentation
-	require.NoError(t, presentation.Unmarshal(bytes.NewReader(file)))
-	require.Len(t, presentation.Tracks, 3)
-	first := presentation.Tracks[1]
+	first := joinWithMonoEnd(t, newSegment(t, 0, true), newSegment(t, 4*media.TicksPerSecond, true), newSegment(t, 0, true))[0]
 	require.Equal(t, 2, first.ID)
 	require.EqualValues(t, 2, first.Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
 }
