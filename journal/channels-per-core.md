@@ -18,7 +18,7 @@ One channel is 0.11 to 0.13 times the reference, and the reference's own count d
 | 2 | 5005dbab | 15, 7.8; 17, 8.8; 17, 9.0 | 1.92; 1.93; 1.89 | 100; 98.3; 100% | 8; 6; 18% |
 
 - **5ad7c24 delivers no whole ladder with its defaults.** It encodes each rendition as one job on one thread, and 720p60 misses its deadline even for a single channel.
-  Its first two runs also broke today's limit of 6 s between appends, five times and once. No other run had a violation.
+  Two threads per job (`--slots 1`) would probably meet it, and were not run. Its first two runs also broke today's limit of 6 s between appends, five times and once. No other run had a violation.
 - **Series 1** set its loads by channel count, which the drift made too low. It also had [the costly polling](burst-pauses.md#the-cost-of-polling), and in its first two rounds the vCPUs waited for their host for 1 to 5% of the time.
 - In series 2 they waited for 1.7% of the failed run of 0.3.1, and for at most 0.3% otherwise.
 - **The target of 2.0 is missed.** With every core busy, the CPU time of series 2 would give 2.09, 2.03 and 2.32 times the reference, and 1.68 and 1.53 for the passing runs of 0.3.1. The highest figures are probably drift after the calibration.
