@@ -34,17 +34,17 @@ const (
 // scheduler. A round costs nothing if no other goroutine is runnable.
 type classRate struct{ slotCount, roundCount int }
 
-// classRates follow the requests that one segment needs, so that the queues of what can be shed or refused grow first. Handshakes
-// are not among those: the lowest rendition waits for them. More slots lengthen the run queue (journal/survivors.md).
+// classRates follow the requests that one segment needs, so that the queues of what can be shed or refused grow first, and that
+// of the sources last. A survivor's own workers have their connections already. More slots lengthen the run queue (journal/survivors.md).
 var classRates = [classCount]classRate{
-	ClassSource:          {slotCount: 1, roundCount: 1},
+	ClassSource:          {slotCount: 4, roundCount: 1},
 	ClassWorker:          {slotCount: 2, roundCount: 1},
 	ClassSheddable:       {slotCount: 1, roundCount: 12},
 	ClassStart:           {slotCount: 1, roundCount: 12},
 	ClassJoin:            {slotCount: 1, roundCount: 1},
 	classViewer:          {slotCount: 4, roundCount: 1},
 	classHandshake:       {slotCount: 1, roundCount: 1},
-	classWorkerHandshake: {slotCount: 1, roundCount: 1},
+	classWorkerHandshake: {slotCount: 1, roundCount: 8},
 }
 
 // gate keeps the backlog of a busy server out of the Go scheduler's run queue. There, each step of a
