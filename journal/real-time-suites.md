@@ -32,3 +32,18 @@ with real etcd and real sockets, and the limits held through the injected stalls
 A run can still fail if the machine lacks CPU time for seconds. With the 6 cores saturated by other tests, `TestLostCopiesAreRepaired` once had
 8 gaps in the lowest rendition; the cause is inferred from the servers' logs, and the assertion now names the gaps' seconds.
 In the audit, on 6 saturated cores, the repair after two empty disks took over the allowed minute, because a busy server limits it to a tenth of its writes. On 9 cores that fault took 1.6 s, at the start of a run.
+
+## The long fault set
+
+`make test-faults` ran at 231b970d with six clusters at once on the 6 cores, for part of the time beside a seventh and a browser. Six tests failed.
+
+| Test | Failure | Afterwards |
+| --- | --- | --- |
+| `TestSecondFailureRightAfterAPartition` | The load ended 13 s before the faults, and 14 s in a second run: each relapse doubles a slow server's wait. | Its load lasts 30 s longer, as does that of `TestFailuresOfAServerWithAllRoles`, which once had only 10 s left. It passed. |
+| `TestFailuresOfTheDelegate`, slow links, pools of 6 and 1 | 20 gaps in the lowest rendition; a stall of 0.45 s. In the first, the slow server was twice recognized only after about 6 s. | Each passed one run with less load. |
+| The same, pause, pool of 1 | 3 gaps in the lowest rendition | It passed one run. |
+| The same, partition, pool of 1 | 3 appends 0.1 to 0.5 s late, after a healthy server was taken for slow | **One of three further runs failed**, with 2 gaps in the lowest rendition, each about 2 s after a partition had healed. 5d09251 and 7bf5519 passed one run each. |
+| `TestRandomFaults`, 3 servers | 3 gaps in the lowest rendition, and a source after 5.5 s, when a server was killed and started again | Its first 200 s passed twice, with sources within 0.6 s at that fault. |
+
+No data was lost and no answer was wrong. Contention for the cores probably explains the failures, except the first and the repeated partition, but that is not proven.
+The 6 s would follow from the rule that a server is [busy and not slow](full-links.md) while all probes wait in queues.
