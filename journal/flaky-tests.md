@@ -88,3 +88,28 @@ The 400 with a timeline had no gap in 160p30 at all, and missed 720p60 only at t
 
 After the overload changes, `test/virtual` ran about 43 times on successive commits, each test in its own process. Two tests of degraded paths failed once each, on early commits; their later causes are in `bugs/`.
 Eight runs of the other packages, apart from the media tests and the simulator, had [one failure](bugs/log-lock-held-by-a-fork.md).
+
+## Stalls and contention before release 0.4.0
+
+CI failed in an SRT case that had passed 64 of 64 runs on an idle machine. The test binaries then ran shuffled on 6 cores of the same VM, mostly with `GOMAXPROCS=32` and their data on a tmpfs.
+Each binary and its children got `SIGSTOP` at random, for up to 2 s unless the table says otherwise, and for a tenth to a half of the time.
+
+| Test | Cause | Change | Failed before | After |
+| --- | --- | --- | --- | --- |
+| `TestStreamsWithoutFurtherIDRFramesGetAllRenditions` | Product: [acknowledged SRT packets were discarded](bugs/srt-read-queue-overflows-after-a-pause.md). | A larger read queue | 10 of 19 | 0 of 16 |
+| Low-latency tests in `test/virtual` | Product: [too low a `BANDWIDTH`](bugs/peak-bitrate-counts-one-attempt.md). | The size of all parts | 4 of 1,056 cold starts, without stalls | 0 of 1,080 |
+| `TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate` | Its source depended on x264's thread count, and so on the cores. | 8 threads. The other source shows [an open bug](bugs/flashes-lose-frames.md). | Every run on 1 or 2 cores | Passes on 2 and 6 |
+| Successions of publishers in `internal/ingest` | The owner took a pause of the whole test for a publisher's silence. The SRT callers discarded packets after 1 s. | The owner's clock counts at most 1 s of a pause, and the callers discard nothing. | 6 failures in 15 runs | 2 in 50 |
+| `TestShutdownOfACallerThatHearsNothingIsNoCleanEnd` | A pause restarts the period without answers. | It sends until that period has passed. A test in virtual time checks the 5 s. | 8 of 50 | 0 of 76 |
+| Two tests of HAProxy's retries | Their clock counted the pauses, which delay HAProxy's timeouts. | A clock without pauses, with the same limits | 9 of 18, with stalls of 0.9 s | 0 of 33 |
+| The load tool's runs | Late timers made them invalid. | `--allow-lag`; violations still fail | 6 of 6 | 0 of 21, with stalls of 0.6 s |
+
+**Contention is worse than stalls.** With a load average of up to 400 on the 6 cores, over 20 tests of `internal/cluster/etcd` failed in each of three runs, and 8 of `test/integration`, mostly by timeouts.
+With about a core for each parallel test and stalls of 0.9 to 1.5 s, etcd passed 5 of 5 runs and the integration tests 3 of 4. The fourth ran beside six busy processes, and five tests failed.
+So `make test` has three steps: the packages without real timeouts, then the three busy ones with real timeouts one at a time, then those that mostly wait. It also seeds the property tests, which passed 20,000 checks each with a random seed.
+
+**Wrong guesses.** The SRT client's drop of late packets was not the cause in CI. An owner's clock that skipped every pause above 0.1 s made the successions no better (10 failures in 31 runs),
+because a standby discards its media in real time. A constant-bitrate source from several threads of x264 had the same bytes in three runs.
+
+**What remains.** A stall of about 1 s can fail `TestPausedOriginCostsABlockingReloadOneTimeout` (1 of 51 runs), since nginx then times out on healthy origins. One of about 2 s can fail the successions and the load tool's runs.
+Timers on three of the cores were at most 0.18 s late in 80 minutes. One of about 2,850 cold starts in low latency, with a random scenario, had two gaps in the lowest rendition, and is not traced.
