@@ -28,6 +28,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -296,6 +297,19 @@ func TestCachedMediaStaysHiddenAfterABanOrADeletion(t *testing.T) {
 			s.waitUntilCached(directory + "r~1/clip.mp4")
 		})
 	}
+}
+
+func TestFormerlyPublicMediaIsRefusedWhileChecksFail(t *testing.T) {
+	knownbug.ExpectFailure(t, "the edge served the cached segment", func(t *testing.T) {
+		const policyDelay = 5 * time.Second
+		s, path := startPrivateSite(t, shippedEdgePath, ""), "/hls/finals/"+privateSegment
+		s.waitUntilCached(path)
+		s.setChannel(1, channel.PlaybackSigned)
+		s.failsChecks.Store(true)
+		time.Sleep(policyDelay + time.Second)
+		_, _, body := s.fetchPath(path)
+		require.NotEqual(t, privateContent, body, "the edge served the cached segment")
+	})
 }
 
 func (s *privateSite) waitUntilCached(path string) {
