@@ -86,6 +86,7 @@ It had no `source_late`, but its slowest source took 10.9 s. That was not traced
 
 ## Open
 
+[Later work](survivor-retries.md) traced the first two, and changed the queues.
 None of these has an expected-failure test, because no load is known at which one fails reliably.
 
 - A survivor can stay saturated for 20 s, and its viewers then wait. In the run with 2,052 `append_late`, 3,776 fetches from one survivor got no response; those examined had timed out after 10 s. That probably explains the single `object_unread` of other runs too.

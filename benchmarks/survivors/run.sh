@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Fails one of three servers at second 24, at peak counts, and prints how the other two carry the load (journal/survivors.md).
+# Fails one of three servers at second 24, at peak counts, and prints how the other two carry the load (journal/survivor-retries.md).
 # Run it under taskset with the load tool's CPUs. BINARY may be of an earlier release. The data goes to $TMPDIR.
 #
 #   restart, wipe, kill   That fault of the server with the most jobs.

@@ -42,7 +42,7 @@ func (s *server) newHedgeFilter() func(context.Context, ingest.SegmentID) bool {
 }
 
 // updateCPUShortage sets lacksCPUTime once requests queue for the cores, or already when a survivor has no headroom. Workers' hedges,
-// second attempts and short slices would each cost a transfer, often a TLS handshake, and be no faster (journal/survivors.md).
+// second attempts and short slices would each cost a transfer, often a TLS handshake, and be no faster (journal/survivor-retries.md).
 func (s *server) updateCPUShortage(view *cluster.View) {
 	isShared := s.controller.IsClusterSaturated() || len(view.ListEligible(0)) < len(view.Servers)
 	s.lacksCPUTime.Store(view.GetSelf().IsResponsive() && (s.admission.HasCPUQueue() || isShared && s.admission.LacksCPUHeadroom()))

@@ -3,7 +3,7 @@ package health
 // Where all links are nearly full, each in turn has a long queue. A server that gave up its work for that would
 // fill the next one's link, and the takeover costs bytes too. So a server that sends as much as its neighbors, while
 // those see queues as well, is busy and not faulty (journal/full-links.md). So is one that lacks CPU time like half of its
-// neighbors (journal/survivors.md).
+// neighbors (journal/survivor-retries.md).
 
 import (
 	"time"

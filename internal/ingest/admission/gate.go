@@ -35,7 +35,7 @@ const (
 type classRate struct{ slotCount, roundCount int }
 
 // classRates follow the requests that one segment needs, so that the queues of what can be shed or refused grow first, and that
-// of the sources last. A survivor's own workers have their connections already. More slots lengthen the run queue (journal/survivors.md).
+// of the sources last. A survivor's own workers have their connections already. More slots lengthen the run queue (journal/survivor-retries.md).
 var classRates = [classCount]classRate{
 	ClassSource:          {slotCount: 4, roundCount: 1},
 	ClassWorker:          {slotCount: 2, roundCount: 1},
