@@ -72,6 +72,7 @@ type Options struct {
 	// IsCPUBusy, if set, reports whether this server has no CPU time to spare for repair.
 	IsCPUBusy func() bool
 	// AreLinksBusy, if set, reports whether the links of the whole cluster have little room for repair.
+	// A server also sets it while it lacks CPU time like its neighbors.
 	AreLinksBusy func() bool
 	// HasLongQueues, if set, reports whether the links are too full for early hedges.
 	HasLongQueues func() bool
