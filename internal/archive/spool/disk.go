@@ -189,20 +189,21 @@ func (d *disk) readFile(ctx context.Context, key string, use func(content []byte
 		trailer := memory[len(memory)-trailerSize:]
 		contentSize := binary.LittleEndian.Uint64(trailer)
 		if err != nil || contentSize > uint64(len(memory)) || object.ComputeChecksum(memory[:contentSize]) != binary.LittleEndian.Uint64(trailer[trailerSize/2:]) {
-			return errors.Join(fmt.Errorf("%w: its copy is corrupt, or was just removed", ErrNotFound), d.removeFile(key))
+			return errors.Join(fmt.Errorf("%w: its copy is corrupt, or was just removed", ErrNotFound), d.removeFile(key, state.class))
 		}
 		return use(memory[:contentSize])
 	})
 }
 
-// removeFile needs no sync: a file that returns after a power loss is only uploaded again.
-func (d *disk) removeFile(key string) error {
+// removeFile needs no sync: a file that returns after a power loss is only uploaded again. The class
+// is a parameter because a read can create the file again, empty, after another call has removed its state.
+func (d *disk) removeFile(key string, class Class) error {
 	d.mutex.Lock()
 	state := d.files[key]
 	d.usage.addBytes(-state.size, state.class)
 	delete(d.files, key)
 	d.mutex.Unlock()
-	return d.directory.Remove(formatFileName(key, state.class))
+	return d.directory.Remove(formatFileName(key, class))
 }
 
 // listKeys returns the keys that isSelected accepts, in an order that differs between calls and servers.

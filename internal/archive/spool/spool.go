@@ -89,7 +89,10 @@ func (s *Spool) ReadLocal(ctx context.Context, key string, use func(content []by
 }
 
 // RemoveLocal removes this server's copy.
-func (s *Spool) RemoveLocal(key string) error { return s.disk.removeFile(key) }
+func (s *Spool) RemoveLocal(key string) error {
+	state, _ := s.disk.findFile(key)
+	return s.disk.removeFile(key, state.class)
+}
 
 // RegisterPeerRoutes registers the routes that other servers call.
 func (s *Spool) RegisterPeerRoutes(router httpapi.Router) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -211,5 +212,24 @@ func TestCorruptCopyIsNeverServedAndIsReplaced(t *testing.T) {
 		require.ErrorIs(t, holders[0].ReadLocal(t.Context(), testKey, func([]byte) error { return nil }), ErrNotFound)
 		time.Sleep(2 * verificationInterval)
 		require.Len(t, listHolders(servers, testKey), 2)
+	})
+}
+
+func TestReadDuringARemovalLeavesNoFile(t *testing.T) {
+	testWithServers(t, []string{"", ""}, func(t *testing.T, servers []*testServer) {
+		local := servers[0].Spool.disk
+		for _, class := range []Class{ClassMedia, ClassIndex, ClassEvidence} {
+			require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, class))
+			require.NoError(t, local.readMemory.Acquire(t.Context(), local.maxMemoryBytes))
+			result := make(chan error, 1)
+			go func() { result <- servers[0].ReadLocal(t.Context(), testKey, func([]byte) error { return nil }) }()
+			synctest.Wait() // The read has found the file, and waits for memory.
+			require.NoError(t, servers[0].RemoveLocal(testKey))
+			local.readMemory.Release(local.maxMemoryBytes)
+			require.ErrorIs(t, <-result, ErrNotFound)
+			names, err := local.directory.ListNames()
+			require.NoError(t, err)
+			require.Empty(t, names, "class %q", class)
+		}
 	})
 }
