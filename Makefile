@@ -86,7 +86,7 @@ test-virtual:
 
 # These two need the machine to themselves, because they check time limits.
 test-faults-short:
-	go test ./test/faults -count 1 -v -parallel 2 -faults short
+	go test ./test/faults -count 1 -v -parallel 2 -faults short -allow-lag
 
 # One cluster runs on each core.
 test-faults: SEED = 1

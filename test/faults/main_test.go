@@ -16,6 +16,7 @@ var (
 	faultSet       = flag.String("faults", "", "set of tests to run: short, or long, which includes short")
 	faultSeed      = flag.Uint64("fault-seed", 1, "seed of the load and of TestRandomFaults")
 	channelCount   = flag.Int("channels", 16, "number of live channels")
+	allowsLag      = flag.Bool("allow-lag", false, "keep a run valid whose load tool had late timers")
 	randomDuration = flag.Duration("random-duration", 10*time.Minute, "duration of TestRandomFaults")
 )
 

@@ -72,7 +72,7 @@ func formatScenario(duration, extension time.Duration, channelCount int) []byte 
 // run in the test's process, so a pause of that process interrupts all traffic between the servers.
 func startScenario(t *testing.T, options localcluster.Options, duration time.Duration, scenarioText []byte) *loadRun {
 	run := loadrun.Start(t, loadrun.Options{
-		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, AllowsLag: *faultSet == "short", ScenarioText: scenarioText,
+		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, AllowsLag: *allowsLag, ScenarioText: scenarioText,
 	})
 	time.Sleep(warmUp)
 	return &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
