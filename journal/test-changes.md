@@ -388,3 +388,51 @@ A second reader, a model that wrote none of the changes, went through every chan
 - `TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit` compares renditions with the saved source, and still compares that with the input.
 - `listOriginalFrames` repairs fewer timestamps, the players' FFmpeg has its default probe, and the dashboard's tests allow only `blob:` images of the same origin.
 - The edge's mock origins answer `cache-scope`, and the nonces of `chain_test.go` are as distant as random ones.
+
+## After d96b2a37
+
+A model that had written none of them read each changed or removed line of the tests, the harnesses, the checker, `.ci/run` and the Makefile up to 2706bd38.
+It judged from the diffs. No scenario file changed, and no test was deleted. Nobody else has read its one repair.
+
+**Restored:** `make test-damage` had lost the limit on the load tool's late timers, because it selects the short set. Only `make test-faults-short` passes `-allow-lag` now.
+
+### Weaker in CI, and kept elsewhere
+
+[The reasons](real-time-suites.md) are pauses of the machine and its disk.
+
+| In CI | What still checks it |
+| --- | --- |
+| The smoke run, the short fault set and `bench`'s own functional tests accept late timers of the load tool. | `make test-faults`, which includes the short set, `test-damage`, `test-upgrade`, `test-overload`, and every `bench` without `--allow-lag`. Nothing runs the smoke scenario with the rule. |
+| `STALLS=underruns` ignores a freeze or skip inside buffered media. | `make test-players` |
+| `TMPDIR=/dev/shm`: whole servers never wait for a real `fdatasync`. | In CI, the tests of `store` and `vfs`. Every make target outside CI. |
+| `make test` gives the property tests one seed, so further runs find nothing new. | `go test`, or `make test RAPID_SEED=0`. No long target varies it. |
+
+### Weaker everywhere
+
+| Test | Change |
+| --- | --- |
+| `TestFailuresOfAServerWithAllRoles`, `TestSecondFailureRightAfterAPartition` | Their loads last 120 and 140 s instead of 90 and 110 s. The faults and recoveries must end within the load, so they have 30 s more in total. **The second was changed after it had failed twice**, by 13 and 14 s, because a slow server's wait doubles with each relapse, as documented. The faults, the limit of a minute for each recovery and the promises' limits are the same. |
+| Checker: `object_missing` of a part | Its 24 s count from the start of the first attempt that had the part, instead of the end of that body, as for a segment. For a streamed segment that is up to one segment earlier. |
+| Flash tests | Their sources have 8 threads of x264 on any machine. With 1 or 3 a frame is lost at 50 kbit/s, which is [an expected failure](bugs/flashes-lose-frames.md). |
+| `TestRecordingsFollowReconnectsAndTheSetting` | 6.5 s instead of 6 s, since a listing now follows the upload and its commit |
+| `TestShutdownOfACallerThatHearsNothingIsNoCleanEnd` | It waits up to a minute for the timeout, instead of 5 s. `TestCallerCountsAsTimedOutBeforeLibsrtGivesUp` keeps the 5 s in virtual time, but only for the tracker. |
+| SRT callers in package `ingest` | They discard no late packets, and have longer timeouts, so they are more tolerant than a default caller. |
+| `testenv.WaitUntil`, two tests of HAProxy's timeouts, the owner in the ingest tests | A pause of the test's process does not count. The limits are the same, and so is the result on a machine without pauses. |
+
+### A new contract, checked as strictly
+
+| Test | Contract |
+| --- | --- |
+| The audit's `computeRequiredProgress` | Beside a discontinuity, entries may be paced as if each were the longest, which is later than before. The self-check has the exact times, and the bound of 18 s stays. |
+| `TestResumeTimesAfterAReconnect` | The native player's playlist is not held after a short absence. The value is exact. |
+| `TestOverloadedServerGivesUpAllButTheLowestRendition` | The server becomes saturated after it has queued the job. A new test covers the original order, in which it now assigns none. |
+| `TestPartsHaveTheSourcesPicturesTimestampsAndAudio` | A rendition's part starts at the DTS of the source's. Each DTS is still exact. |
+| `TestLowestRenditionHasItsOwnQueueForTheCores` | Joins have their own class. |
+
+### As strict
+
+- The checker's watermark only postpones a settlement. The end of a run settles everything, and a result that never arrives is still `object_wrong`.
+- Fault tests without faults of links have no proxies.
+- `make test` runs the same packages, in three groups.
+- `TestNativePlayerLosesNoShortSegmentAfterALongStall` moved to the shared model of the player, and remains an expected failure.
+- `TestPartsOfPushContinueThroughTheFailureOfItsServer` and `TestFullSpoolGivesAMarkedGap` are stricter.
