@@ -14,7 +14,8 @@ test('1080p60 over RTMP loses no frame in any rendition while a worker is killed
   const path = await prepareSource({width: 1920, height: 1080, frameRate: 60, bitrate: '6M', keyframeInterval: 120, seconds: 150});
   const cluster = new Cluster(createCaseDirectory('fullsize'));
   t.after(() => cluster.stop());
-  await cluster.start(['--workers', '6']);
+  await cluster.start(['--workers', '0']);
+  for (let count = 0; count < 6; count++) cluster.addWorker(['--slots', '1', '--dedicated', '--resident-encoder', 'off']); // killWorkerInJob looks for FFmpeg.
   cluster.startBroadcaster(path);
   await waitUntil('720p60 has an entry', 30, () => cluster.listOutcomes('720p60').length > 0);
   const players = renditions.map(([name]) => startFFmpeg({

@@ -4,7 +4,7 @@ import {readFileSync} from 'node:fs';
 import {join} from 'node:path';
 import {startBrowserPlayer} from './harness/browser.js';
 import {startEdge} from './harness/edge.js';
-import {fastWorker, ladder} from './harness/ladder.js';
+import {fastWorker, ladder, ladderArguments} from './harness/ladder.js';
 import {measurePlayback} from './harness/measure.js';
 import {sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
 import {getUnixTime} from './harness/watch.js';
@@ -37,9 +37,9 @@ runWatchCases('low latency', {
   },
 
   /** Viewers behind nginx see paused workers, a killed worker, and a paused and then a killed server. One changes its quality all the time. */
-  async 'parts-faults'({t, cluster, openPage, startFastCluster}) {
-    await startFastCluster(lowLatency);
-    cluster.addWorker(fastWorker);
+  async 'parts-faults'({t, cluster, openPage}) {
+    await cluster.start(ladderArguments, lowLatency);
+    for (let count = 0; count < 3; count++) cluster.addWorker([...fastWorker, '--resident-encoder', 'off']); // killWorkerInJob looks for FFmpeg.
     const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), cluster.directory);
     t.after(edge.stop);
     cluster.startPush(await prepareSmallSource({container: 'mpegts'}), cluster.servers);

@@ -31,8 +31,9 @@ const cases = {
     await Promise.all(viewers.map((viewer) => viewer.selectQuality(viewer.name)));
     probe.kill('SIGINT');
     await Promise.all(viewers.map((viewer) => viewer.waitForText('The broadcast has ended')));
-    const since = getUnixTime();
     const broadcaster = cluster.startBroadcaster(path, cluster.servers.find((server) => server !== owner));
+    await cluster.waitForSegments(1); // The first broadcast's last frames can follow its notice. The second plays only 7 s from now.
+    const since = getUnixTime();
     await Promise.all(viewers.map((viewer) => viewer.waitForText(`Playing ${viewer.name} `)));
 
     await cluster.pauseWorkers(names[0]);
