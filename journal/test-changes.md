@@ -391,7 +391,7 @@ A second reader, a model that wrote none of the changes, went through every chan
 
 ## After d96b2a37
 
-A model that had written none of them read each changed or removed line of the tests, the harnesses, the checker, `.ci/run` and the Makefile up to 2706bd38.
+A model that had written none of them read each changed or removed line of the tests, the harnesses, the checker, `.ci/run` and the Makefile up to f862d8c9.
 It judged from the diffs. No scenario file changed, and no test was deleted. Nobody else has read its one repair.
 
 **Restored:** `make test-damage` had lost the limit on the load tool's late timers, because it selects the short set. Only `make test-faults-short` passes `-allow-lag` now.
@@ -416,6 +416,8 @@ It judged from the diffs. No scenario file changed, and no test was deleted. Nob
 | Flash tests | Their sources have 8 threads of x264 on any machine. With 1 or 3 a frame is lost at 50 kbit/s, which is [an expected failure](bugs/flashes-lose-frames.md). |
 | `TestRecordingsFollowReconnectsAndTheSetting` | 6.5 s instead of 6 s, since a listing now follows the upload and its commit |
 | `TestShutdownOfACallerThatHearsNothingIsNoCleanEnd` | It waits up to a minute for the timeout, instead of 5 s. `TestCallerCountsAsTimedOutBeforeLibsrtGivesUp` keeps the 5 s in virtual time, but only for the tracker. |
+| `fullsize.test.js`, `parts-faults` | Their workers use the FFmpeg program, so neither kills a worker with the resident encoder. `fullsize` also has dedicated workers. |
+| `watch.test.js`, the case with faults | Stalls count from the second broadcast's first segment, instead of its start. That is still before it plays. |
 | SRT callers in package `ingest` | They discard no late packets, and have longer timeouts, so they are more tolerant than a default caller. |
 | `testenv.WaitUntil`, two tests of HAProxy's timeouts, the owner in the ingest tests | A pause of the test's process does not count. The limits are the same, and so is the result on a machine without pauses. |
 
