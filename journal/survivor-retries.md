@@ -101,4 +101,4 @@ With a core each and no loops, 210 channels passed before the changes. 330, a te
 - With half of their cores taken, the survivors have too little for the sources, the lowest rendition, one cache and the heartbeats, which alone take 10 to 18%. Viewers stall until the loops end.
 - For 4 to 6 s, renditions are missed rather than shed. The line halves pixels, but a server's CPU time follows the number of jobs.
 - A drain releases all workers at once, and its shards over up to 4 s. Their running jobs are assigned again.
-- Busy also lowers repair's allowance to that of full links, 1 + 5% of the useful operations, for as long as both survivors lack headroom. The runs include that; the time to repair was not measured.
+- In these runs, busy also lowered repair's allowance to that of full links, 1 + 5% of the useful operations. It is 16 + 10% again, because even that is slow, and the gain was not measured.

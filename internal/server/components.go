@@ -110,7 +110,7 @@ func (s *server) buildStorage() (err error) {
 	s.replica, err = replica.Open(replica.Options{
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
-		Membership: s.membership, Health: s.health, IsCPUBusy: s.admission.IsCPUBusy, AreLinksBusy: s.health.IsBusy, HasLongQueues: s.health.HasLongQueues,
+		Membership: s.membership, Health: s.health, IsCPUBusy: s.admission.IsCPUBusy, AreLinksBusy: s.health.AreLinksBusy, HasLongQueues: s.health.HasLongQueues,
 		GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Format: &s.format, Logger: s.logger, Registerer: s.metrics,
 	})

@@ -57,6 +57,7 @@ type Options struct {
 type Monitor struct {
 	options       Options
 	processID     uint64
+	areLinksBusy  atomic.Bool
 	hasLongQueues atomic.Bool
 
 	mutex           sync.Mutex

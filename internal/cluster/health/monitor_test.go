@@ -150,6 +150,7 @@ func TestServerIsBusyIfItSendsItsShareAndMostPeersSeeQueues(t *testing.T) {
 		}
 		m.updateTraffic(test.sentByteCount)
 		require.Equal(t, test.expectedIsBusy, m.IsBusy(), name)
+		require.Equal(t, test.expectedIsBusy, m.AreLinksBusy(), name)
 	}
 }
 

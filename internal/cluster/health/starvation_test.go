@@ -33,5 +33,6 @@ func TestServerIsBusyIfItLacksCPUTimeLikeHalfOfItsPeers(t *testing.T) {
 		m.isStarved = test.selfLacks
 		m.updateTraffic(0)
 		require.Equal(t, test.expectedIsBusy, m.IsBusy(), name)
+		require.False(t, m.AreLinksBusy(), name)
 	}
 }

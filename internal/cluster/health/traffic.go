@@ -74,9 +74,10 @@ func (m *Monitor) updateTraffic(totalByteCount int64) {
 		}
 	}
 	own.seesQueues = 2*queuedCount > len(m.links)
-	own.isBusy = !m.isStarved && 2*confirmingCount > len(m.links) && float64(own.sentByteCount*int64(heardCount)) >= minSentShare*float64(peerByteCount)
-	own.isBusy = own.isBusy || own.lacksCPUTime && lackingCount > 0 && 2*lackingCount >= heardCount
+	areLinksBusy := !m.isStarved && 2*confirmingCount > len(m.links) && float64(own.sentByteCount*int64(heardCount)) >= minSentShare*float64(peerByteCount)
+	own.isBusy = areLinksBusy || own.lacksCPUTime && lackingCount > 0 && 2*lackingCount >= heardCount
 	m.traffic = own
+	m.areLinksBusy.Store(areLinksBusy)
 	m.hasLongQueues.Store(own.isBusy && 2*longQueuedCount > len(m.links))
 }
 
@@ -86,6 +87,9 @@ func (m *Monitor) IsBusy() bool {
 	defer m.mutex.Unlock()
 	return m.traffic.isBusy
 }
+
+// AreLinksBusy is IsBusy for the links alone.
+func (m *Monitor) AreLinksBusy() bool { return m.areLinksBusy.Load() }
 
 // HasLongQueues reports whether this server is busy, and most of its probes wait. A late transfer is then no sign of a
 // fault, and a hedge, a relay or a picture check would delay the others.
