@@ -41,7 +41,10 @@ func TestPushPublishesStandardInput(t *testing.T) {
 
 	_, err = push([]byte("\x00\x00\x00\x20ftypisom"))
 	require.ErrorContains(t, err, "ffmpeg -i FILE -c copy -f mpegts -")
-	require.Empty(t, requests)
+	server.Close() // It waits for the handlers.
+	for len(requests) > 0 {
+		require.Equal(t, "GET Bearer key ", <-requests, "only the timeline's prefetch may precede the refusal of the input")
+	}
 }
 
 func TestPushEndsItsBroadcastWhileStandardInputIsStalled(t *testing.T) {
