@@ -102,6 +102,7 @@ Each binary and its children got `SIGSTOP` at random, for up to 2 s unless the t
 | Successions of publishers in `internal/ingest` | The owner took a pause of the whole test for a publisher's silence. The SRT callers discarded packets after 1 s. | The owner's clock counts at most 1 s of a pause, and the callers discard nothing. | 6 failures in 15 runs | 2 in 50 |
 | `TestShutdownOfACallerThatHearsNothingIsNoCleanEnd` | A pause restarts the period without answers. | It sends until that period has passed. A test in virtual time checks the 5 s. | 8 of 50 | 0 of 76 |
 | Two tests of HAProxy's retries | Their clock counted the pauses, which delay HAProxy's timeouts. | A clock without pauses, with the same limits | 9 of 18, with stalls of 0.9 s | 0 of 33 |
+| `TestPushPublishesStandardInput` | It allowed no request for refused input, but the timeline's prefetch races with the refusal. | It allows that `GET`, and no write. | 40 of 1,500, without stalls | 0 of 1,500 |
 | The load tool's runs | Late timers made them invalid. | `--allow-lag`; violations still fail | 6 of 6 | 0 of 21, with stalls of 0.6 s |
 
 **Contention is worse than stalls.** With a load average of up to 400 on the 6 cores, over 20 tests of `internal/cluster/etcd` failed in each of three runs, and 8 of `test/integration`, mostly by timeouts.
@@ -113,3 +114,5 @@ because a standby discards its media in real time. A constant-bitrate source fro
 
 **What remains.** A stall of about 1 s can fail `TestPausedOriginCostsABlockingReloadOneTimeout` (1 of 51 runs), since nginx then times out on healthy origins. One of about 2 s can fail the successions and the load tool's runs.
 Timers on three of the cores were at most 0.18 s late in 80 minutes. One of about 2,850 cold starts in low latency, with a random scenario, had two gaps in the lowest rendition, and is not traced.
+`TestLowLatencyViewersDoNotStallThroughSheddingAndItsEnd/large_workers` once had a gap in the lowest rendition at 47 s, and then passed 210 repeats. It is not traced either. It was the only failure in 2,649 runs of single tests of `test/virtual`.
+About 138,000 further executions of the short tests, in separate processes, had none.
