@@ -269,3 +269,46 @@ One VM with 32 AMD EPYC vCPUs, mostly shared with other runs. The independent te
 | Independent histories: 36 faults on three servers; 27 and 14 on six servers in three zones | up to 1a3e661; 403fd8a, 658ecca | No violation within the promises. A stricter checker noted a discontinuity after a ban of 0.2 s, and an entry that the URL without a broadcast never showed. |
 | Independent tests of sessions, operations and media | fcc48b4 to 658ecca | 20 finds. The fixed ones are in `bugs/`. Still open: a still picture that is a B-frame; the order of short files over HTTP; a takeover that gets 412 has disconnected the live publisher; a pool's only worker that denies its fault. |
 | The player case `reconnect` | 5d09251; about f51ff0d | Passed, but Shaka on a rendition stalled 7 to 9 s at a hole of about 0.1 s in 1 of 4 runs of the old code, and 6 of 7 of the new. A regression is not excluded. |
+
+## Release 0.4.0
+
+Otherwise idle VMs with 32 AMD EPYC vCPUs, whose hosts have other tenants. Three servers share 15 vCPUs, and the load tool has 17:
+
+```sh
+taskset -c 15-31 bin/sparecast bench SCENARIO --tls --payload-scale 0.01 --viewer-sample 0.001 --server-cpus 0-14 --data-dir /dev/shm
+```
+
+Counts are full, but payloads are 1%, 0.1% of the viewers play, the disks are tmpfs, encoders are timers, and no delay separates the servers.
+Wait is the time that all vCPUs together waited for the host. The first four runs are of 2de6e45f, the others of dc54d49a.
+Each ran once, and was valid, with no violation or stall. The storm and the zone loss **miss** a `capacity_share` of 0.97, as do both restarts on small servers.
+
+| Scenario | Seconds | `capacity_share` | `missed_share` | Gaps in 160p30 | Slowest source, ms | CPU ms per segment | RSS, MB | Writes/s | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `server-faults` | 270 | 0.997 | 0.0010 | 1 | 2,687 | 8.85 | 3,322 | 9,628 | 32 |
+| `low-latency`: the same, with 300 channels in low latency | 270 | 0.998 | 0.0028 | 40 | 2,519 | 10.75 | 3,321 | 12,255 | 7 |
+| `storm` | 120 | 0.948 | 0.0043 | 11 | 744 | 5.44 | 2,110 | 7,293 | 1 |
+| `benchmarks/survivors/run.sh`, `zone` | 52 | 0.963 | 0.0004 | 0 | 866 | 7.15 | 2,242 | 9,357 | 1 |
+| `steady` | 100 of 240 | 1.000 | 0.0000 | 0 | 1,652, in the first 10 s | 7.90 | 1,822 | 7,513 | 64 |
+| `preempt-800` | 190 of 240 | 0.980 | 0.0000 | 0 | 341 | 6.73 | 2,020 | 7,364 | 7 |
+| `noisy-capacity` | 240 | 0.999 | 0.0000 | 0 | 467 | 7.32 | 2,281 | 7,377 | 47 |
+| `zombies --scale 1.8 --payload-scale 0.001` | 190 of 240 | 1.000 | 0.0000 | 0 | 1,044 | 6.59 | 2,490 | 13,529 | 9 |
+| `run.sh`, `restart`; four vCPUs per server, 300 channels in low latency | 52 | 0.906 | 0.0588 | 13 | 1,579 | 9.61 | 2,379 | 10,055 | 1 |
+| The same again | 52 | 0.618 | 0.1106 | 10 | 1,747 | 9.48 | 2,291 | 9,088 | 1 |
+
+Over whole runs, the checker counted gaps in 160p30 without a failure of the channel's owner: 33 in `low-latency`, 7 in `storm`, and 14 and 10 in the restarts. They were not traced.
+The CPU cost of recording 300 channels was not measured here.
+
+### Against earlier versions
+
+`run.sh BINARY kill`, shortened to 33 s: the server with the most jobs is killed at second 21, for 11 s. CPU time is that of seconds 10 to 20, from `server_samples`, and so includes some of the start.
+The slowest source is that from second 18 on. The versions alternated, and values are in the order of the runs.
+
+Against 0.3.1, both sides had the load tool of 9904869a, patched to start another binary as the servers and to omit `public_without_sni` and defaults from their configuration. No run had a violation or stall.
+
+| Servers | CPU ms per segment | Slowest source, ms | `missed_share` | Wait, s |
+| --- | --- | --- | --- | --- |
+| 5d09251 (0.3.1) | 8.78, 7.24, 6.41 | 1,118, 1,741, 765 | 0, 0, 0 | 32, 25, 1 |
+| 9904869a | 8.21, 7.10, 6.60 | 1,535, 1,134, 855 | 0.0052, 0.0020, 0 | 62, 4, 0 |
+
+The ranges overlap, so no change is shown. In a first series, of 52 s with the kill at second 31, 0.3.1 **did not start** three times, because the tool wrote `public_without_sni`.
+9904869a passed there, with 8.53, 6.48 and 6.48 ms (seconds 10 to 30), sources of 1,034, 788 and 1,123 ms, and waits of 23, 3 and 2 s.
