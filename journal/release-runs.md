@@ -280,7 +280,7 @@ taskset -c 15-31 bin/sparecast bench SCENARIO --tls --payload-scale 0.01 --viewe
 
 Counts are full, but payloads are 1%, 0.1% of the viewers play, the disks are tmpfs, encoders are timers, and no delay separates the servers.
 Wait is the time that all vCPUs together waited for the host. The first four runs are of 2de6e45f, the others of dc54d49a.
-Each ran once, and was valid, with no violation or stall. The storm and the zone loss **miss** a `capacity_share` of 0.97, as do both restarts on small servers.
+Each ran once, and was valid, with no violation or stall. The storm **misses** its `capacity_share` of 0.95. The zone loss and both restarts on small servers are below the standard scenarios' 0.98.
 
 | Scenario | Seconds | `capacity_share` | `missed_share` | Gaps in 160p30 | Slowest source, ms | CPU ms per segment | RSS, MB | Writes/s | Wait, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -297,6 +297,20 @@ Each ran once, and was valid, with no violation or stall. The storm and the zone
 
 Over whole runs, the checker counted gaps in 160p30 without a failure of the channel's owner: 33 in `low-latency`, 7 in `storm`, and 14 and 10 in the restarts. They were not traced.
 The CPU cost of recording 300 channels was not measured here.
+
+### Suites and independent checks
+
+These ran on one shared VM. The independent tests were run by models, with seven small channels and data in memory.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `.ci/run` on a fresh clone, on 20 and 28 cores | f41d49ee; 9904869a | Passed, in 21 and 20 minutes |
+| `make test-upgrade` | 9e9bdf59; 39cd6e84 | Passed for all three earlier releases |
+| `make test-overload` on 4 cores, beside `.ci/run` | 9904869a | **Failed** in `TestMemoryStaysWithinItsLimit`: memory stayed within its limit, but one channel's three appends were 0.12 s late on throttled disks. Not traced. The other eight passed, one as an expected failure. |
+| `make test-faults`; `make audit` | 231b970d; 9bd758b7 | Both **failed** on six busy cores, and [passed in parts](real-time-suites.md) later, except one case. |
+| `make test-players`, without `crash` and 14 cases of the matrix | Up to f862d8c9 | `owner-killed-low` **failed**, since Shaka sank to the lowest variant, and `waiting-low`, since its expected failure did not show. The page's `faults` **failed** two of three runs: a bug of the test, and a delay of 12.9 s against 12. |
+| Independent histories of 220 s, with parts, recordings on S3, tokens, bans, zones and deadlines | Up to bccb9fbc | Seven passed. Five **failed** on one leak at the edge, since fixed. One was invalid, with outages that did not recur. One stopped all servers, which is beyond the promises, and found [an open leak](bugs/edge-serves-unchecked-segments.md). |
+| The same after the last change of the product | dc54d49a; 9904869a | Three passed. Each of the checker's 37 rules found its seeded error. |
 
 ### Against earlier versions
 
