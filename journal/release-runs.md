@@ -326,3 +326,13 @@ Against 0.3.1, both sides had the load tool of 9904869a, patched to start anothe
 
 The ranges overlap, so no change is shown. In a first series, of 52 s with the kill at second 31, 0.3.1 **did not start** three times, because the tool wrote `public_without_sni`.
 9904869a passed there, with 8.53, 6.48 and 6.48 ms (seconds 10 to 30), sources of 1,034, 788 and 1,123 ms, and waits of 23, 3 and 2 s.
+
+The current load tool did not begin its load against the baseline's servers within 16 s, so in this series **each side ran its own tool**, with the same scenario. No run had a violation or stall.
+The baseline's report has no delay per second, so its slowest source is the report's `source_publish_ms_max`.
+
+| Servers and tool | CPU ms per segment | Slowest source, ms | `missed_share` | Wait, s |
+| --- | --- | --- | --- | --- |
+| 5ad7c24 (baseline) | 12.54, 11.14, 11.09 | 2,191, 1,282, 1,356 | 0.0140, 0, 0 | 18, 2, 2 |
+| 9904869a | 6.87, 6.84, 7.15 | 881, 1,052, 881 | 0, 0.0002, 0 | 1, 1, 2 |
+
+The median CPU time is 38% lower. The tools' requests differ, and their share in that was not measured.
