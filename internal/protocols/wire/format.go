@@ -4,7 +4,7 @@ import "sync/atomic"
 
 const (
 	// LatestVersion is the highest format version that this release reads and writes.
-	LatestVersion = 4
+	LatestVersion = 5
 	// MinWrittenVersion is the lowest format version that this release writes, so it cannot run beside a server
 	// that reads only earlier ones. It reads stored data of every version.
 	MinWrittenVersion = 3
