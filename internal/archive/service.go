@@ -72,8 +72,9 @@ type Registry interface {
 // Options configure a Service.
 type Options struct {
 	// Bucket is nil without an archive. Only evidence is kept then, in the spool.
-	Bucket bucket.Bucket
-	Spool  *spool.Spool
+	Bucket    bucket.Bucket
+	BucketURL string
+	Spool     *spool.Spool
 	// GetRetention returns how long an item is kept after it became ready, or 0 for ever.
 	GetRetention func() time.Duration
 	// MaxUploadBytes bounds the sources of the segments that are being uploaded. MaxClipBytes bounds
@@ -121,7 +122,7 @@ func New(options Options) (*Service, error) {
 	}
 	s.pages, _ = lru.New[uint64, *recording.Page](cachedPageCount) // It fails only for a size below 1.
 	s.metrics = newMetrics(s)
-	s.storage = &storage{bucket: options.Bucket, spool: options.Spool, metrics: s.metrics, logger: options.Logger}
+	s.storage = newStorage(options, s.catalog, s.metrics)
 	return s, nil
 }
 
@@ -133,6 +134,7 @@ func (s *Service) RegisterPeerRoutes(router httpapi.Router) {
 
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	context.AfterFunc(ctx, s.storage.cancel)
 	var group sync.WaitGroup
 	group.Go(func() { s.catalog.Run(ctx) })
 	group.Go(func() { s.followShards(ctx) })

@@ -39,13 +39,25 @@ var errUnavailable = errors.New("the archive is unavailable; retry later")
 type storage struct {
 	bucket  bucket.Bucket // May be nil.
 	spool   *spool.Spool
+	marker  *markerState
 	metrics *metrics
 	logger  *slog.Logger
+	// ctx ends with the service. It is for the work that outlasts its caller.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// failure is the error of a request since the last successful upload, or nil. While it is set, the spool is asked first.
 	failure atomic.Pointer[string]
+	// purgeFailure is the error of this server's latest pass of purges, or nil.
+	purgeFailure atomic.Pointer[string]
 	// spoolRetryAt is a value of monotonic.Now, or nil.
 	spoolRetryAt atomic.Pointer[time.Duration]
+}
+
+func newStorage(options Options, items *catalog.Catalog, metrics *metrics) *storage {
+	s := &storage{bucket: options.Bucket, spool: options.Spool, marker: newMarkerState(options.Store, items, options.BucketURL), metrics: metrics, logger: options.Logger}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
 }
 
 func (s *storage) getFailure() string { return *cmp.Or(s.failure.Load(), new("")) }
@@ -62,7 +74,13 @@ func (s *storage) putInBucket(ctx context.Context, key string, pieces ...[]byte)
 	size := bucket.SumSizes(pieces)
 	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(size)*time.Second/minTransferRate)
 	defer cancel()
-	err := s.bucket.Put(putCtx, key, pieces...)
+	err := s.confirmMarker(ctx)
+	if err == nil {
+		err = s.bucket.Put(putCtx, key, pieces...)
+	}
+	if err == nil {
+		err = s.confirmMarker(ctx)
+	}
 	switch {
 	case err == nil:
 		if s.metrics.archivedBytes.Add(float64(size)); s.failure.Swap(nil) != nil {
@@ -77,6 +95,15 @@ func (s *storage) putInBucket(ctx context.Context, key string, pieces ...[]byte)
 func (s *storage) recordFailure(err error) {
 	if s.failure.Swap(new(err.Error())) == nil {
 		s.logger.Warn("a request to the archive failed; using the spool", "error", err)
+	}
+}
+
+// recordPurge takes the outcome of each pass of purges for the status and its alert. It is nil on a server that does not purge.
+func (s *storage) recordPurge(err error) {
+	if err == nil {
+		s.purgeFailure.Store(nil)
+	} else {
+		s.purgeFailure.Store(new(err.Error()))
 	}
 }
 
@@ -117,6 +144,12 @@ func (s *storage) checkBucket(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.bucket.Check(ctx, key)
+}
+
+func (s *storage) putSmallFile(ctx context.Context, key, content string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.bucket.Put(ctx, key, []byte(content))
 }
 
 // mayLack reports whether the bucket is not known to have a file.
@@ -181,7 +214,7 @@ func (s *storage) openRange(ctx context.Context, key string, offset int64) (body
 	switch {
 	case bucketErr == nil:
 		return body, size, nil
-	case errors.Is(bucketErr, bucket.ErrNotFound) && errors.Is(err, spool.ErrNotFound):
+	case errors.Is(bucketErr, bucket.ErrNotFound) && errors.Is(err, spool.ErrNotFound) && s.verifyArchive(ctx) == nil:
 		return nil, 0, fmt.Errorf("%w: the archive has no file %s", ErrNotFound, key)
 	}
 	s.logger.Debug("reading from the archive failed", "key", key, "error", errors.Join(bucketErr, err))
@@ -224,7 +257,7 @@ func (s *Service) runSpoolUploads(ctx context.Context) {
 		s.probeBucket(ctx) // Wrong credentials show before the first recording.
 	}
 	monotonic.Repeat(ctx, timing.Failure, func() {
-		if s.storage.failure.Load() != nil {
+		if s.options.Bucket != nil && s.storage.failure.Load() != nil {
 			s.probeBucket(ctx)
 		}
 		// An item precedes its files, so one that the catalog lacks after this list was purged.

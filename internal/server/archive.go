@@ -31,6 +31,7 @@ func (s *server) buildArchive() (err error) {
 	if s.config.Archive.URL != "" && !s.config.MetadataOnly {
 		location, err := bucket.ParseURL(s.config.Archive.URL)
 		if err == nil {
+			options.BucketURL = s.config.Archive.URL
 			options.Bucket, err = bucket.Open(location, bucket.Options{CredentialsFile: s.config.Secrets.ArchiveCredentialsFile, DialContext: s.environment.DialContext})
 		}
 		if err != nil {

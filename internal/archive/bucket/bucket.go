@@ -28,6 +28,8 @@ type Bucket interface {
 	Check(ctx context.Context, key string) error
 	// DeleteDirectory deletes every file whose key starts with directory + "/".
 	DeleteDirectory(ctx context.Context, directory string) error
+	// IsDirectory reports whether an unmount can replace the bucket with an empty one between two calls.
+	IsDirectory() bool
 }
 
 // SumSizes returns the size of the file that Put makes of pieces.

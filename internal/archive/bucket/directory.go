@@ -16,8 +16,7 @@ import (
 // maxSystemCalls bounds the threads that a hung filesystem can block.
 const maxSystemCalls = 128
 
-// directoryBucket never creates its root after openDirectory. So if that is a directory of an unmounted
-// filesystem, the archive is unavailable, and nothing is written to the disk beneath.
+// directoryBucket never creates its root after openDirectory, and is unavailable without it.
 type directoryBucket struct {
 	root  string
 	slots chan struct{} // Semaphore.
@@ -136,3 +135,5 @@ func (b *directoryBucket) DeleteDirectory(ctx context.Context, directory string)
 		return errors.Join(err, os.RemoveAll(b.getPath(directory)))
 	})
 }
+
+func (b *directoryBucket) IsDirectory() bool { return true }

@@ -121,3 +121,5 @@ func (b *s3Bucket) DeleteDirectory(ctx context.Context, directory string) error 
 	}
 	return b.convertError("DELETE", directory, cmp.Or(err, listErr, ctx.Err()))
 }
+
+func (b *s3Bucket) IsDirectory() bool { return false }

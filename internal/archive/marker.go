@@ -1,0 +1,199 @@
+package archive
+
+// An unmounted directory or a misspelled prefix looks like an empty archive. So the cluster's archive has a marker
+// file with a random name, which the metadata store records (journal/archive-marker.md). Each cluster has its own
+// marker, so a new one can use the archive of the cluster whose backup it restores.
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/pocket-arena/sparecast/internal/archive/bucket"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const (
+	// markerRecordKey holds a markerRecord. Servers below markerRecordVersion never read it.
+	markerRecordKey     = "v1/bucket"
+	markerRecordVersion = 5
+	markerContent       = "Sparecast writes to and purges this archive only while this file exists.\n"
+	// sampleItemCount of the newest items decide whether a location without the marker is the cluster's archive.
+	sampleItemCount = 9
+)
+
+// errWrongArchive is wrapped if this server is known not to have the cluster's archive.
+var errWrongArchive = errors.New("this server does not have the cluster's archive")
+
+// markerRecord is empty until a server with archive.url has reached its bucket.
+type markerRecord struct {
+	key string // Of the marker. No channel's name starts with a dot.
+	url string // Of the server that has most recently found the marker after its start.
+}
+
+// CodeFields implements wire.Message.
+func (r *markerRecord) CodeFields(c *wire.Codec) {
+	wire.Bytes(c, &r.key)
+	wire.Bytes(c, &r.url)
+}
+
+// markerState is what one process knows about the marker.
+type markerState struct {
+	store   kv.Store
+	catalog *catalog.Catalog
+	url     string
+	// candidateKey becomes the cluster's marker if this process is the first at url.
+	candidateKey string
+
+	verifications singleflight.Group
+	// verifiedKey is the marker that this process has last found, or nil.
+	verifiedKey atomic.Pointer[string]
+}
+
+func newMarkerState(store kv.Store, items *catalog.Catalog, url string) *markerState {
+	return &markerState{store: store, catalog: items, url: url, candidateKey: ".sparecast-" + rand.Text()[:12]}
+}
+
+// verifyArchive returns nil if this server's bucket is the cluster's archive, or if neither has one. It reads the
+// metadata store and the bucket. Call it before acting on the absence of a file, and before a purge.
+func (s *storage) verifyArchive(ctx context.Context) error {
+	result := s.marker.verifications.DoChan("", func() (any, error) { return nil, s.findMarker(s.ctx) })
+	select {
+	case outcome := <-result:
+		if errors.Is(outcome.Err, errWrongArchive) {
+			s.recordFailure(outcome.Err)
+		}
+		return outcome.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *storage) findMarker(ctx context.Context) error {
+	for {
+		entry, _, err := s.marker.store.Get(ctx, markerRecordKey)
+		var record markerRecord
+		if err == nil && entry.Revision != 0 {
+			err = wire.Decode(entry.Value, wire.LatestVersion, &record)
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("read the name of the archive's marker: %w", err)
+		case s.bucket == nil && record.key != "":
+			return fmt.Errorf("%w: its archive.url is empty, expected %s", errWrongArchive, record.url)
+		case s.bucket == nil:
+			return nil
+		}
+		key, err := s.selectMarker(ctx, record)
+		if err != nil {
+			return err
+		}
+		if found := (markerRecord{key, s.marker.url}); found != record && s.marker.verifiedKey.Load() == nil {
+			results, _, err := s.marker.store.Commit(ctx, kv.Transaction{
+				Conditions: []kv.Condition{{Key: markerRecordKey, Revision: entry.Revision}},
+				Puts:       []kv.Entry{{Key: markerRecordKey, Value: wire.Append(nil, markerRecordVersion, &found)}},
+			})
+			if err != nil {
+				return fmt.Errorf("record the name of the archive's marker: %w", err)
+			} else if !results[0].Succeeded {
+				continue
+			}
+		}
+		s.marker.verifiedKey.Store(&key)
+		return nil
+	}
+}
+
+// selectMarker returns the key of a marker that the bucket has, or was entitled to get.
+func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key string, err error) {
+	key = cmp.Or(record.key, s.marker.candidateKey)
+	if err := s.checkBucket(ctx, key); !errors.Is(err, bucket.ErrNotFound) {
+		return key, err
+	}
+	if err := s.marker.catalog.Confirm(ctx); err != nil {
+		return "", err
+	}
+	items := s.marker.catalog.ListAll()
+	archivedCount, missingCount, err := s.sampleItems(ctx, items)
+	switch {
+	case err != nil:
+		return "", err
+	case archivedCount > missingCount: // It has the cluster's files, as an archive from before markers does.
+	case record.key == "" && missingCount == 0: // Nothing has been archived yet.
+	case len(items) == 0 && record.url != s.marker.url && s.marker.verifiedKey.Load() == nil: // The operator has changed archive.url.
+		key = s.marker.candidateKey
+	default:
+		return "", fmt.Errorf("%w: %s lacks the file %s. Mount the archive or correct archive.url; "+
+			"to use this location without the earlier recordings, create that file", errWrongArchive, s.marker.url, key)
+	}
+	return key, s.putSmallFile(ctx, key, markerContent)
+}
+
+// sampleItems counts the newest ready items whose first page is in the bucket, and those whose page is not in the spool either.
+func (s *storage) sampleItems(ctx context.Context, items []*catalog.Item) (archivedCount, missingCount int, _ error) {
+	isStored := func(page recording.PageRef) bool { return page.Checksum != 0 }
+	items = slices.DeleteFunc(slices.Clone(items), func(item *catalog.Item) bool {
+		return item.State != catalog.StateReady || !slices.ContainsFunc(item.Pages, isStored)
+	})
+	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(b.WrittenAt, a.WrittenAt) })
+	for _, item := range items[:min(len(items), sampleItemCount)] {
+		key := formatPageKey(item, item.Pages[slices.IndexFunc(item.Pages, isStored)].Checksum)
+		if s.spool.Check(ctx, key) == nil { // It is asked first, because a file may move to the bucket meanwhile.
+			continue
+		}
+		switch err := s.checkBucket(ctx, key); {
+		case err == nil:
+			archivedCount++
+		case errors.Is(err, bucket.ErrNotFound):
+			missingCount++
+		default:
+			return 0, 0, err
+		}
+	}
+	return archivedCount, missingCount, nil
+}
+
+// confirmMarker is verifyArchive for each write. Once that has succeeded, it only notices an unmounted directory.
+func (s *storage) confirmMarker(ctx context.Context) error {
+	key := s.marker.verifiedKey.Load()
+	if key == nil {
+		return s.verifyArchive(ctx)
+	} else if !s.bucket.IsDirectory() {
+		return nil
+	}
+	err := s.checkBucket(ctx, *key)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return cmp.Or(s.verifyArchive(ctx), fmt.Errorf("the archive's marker %s was absent", *key))
+	}
+	return err
+}
+
+// checkFile returns nil if the bucket or the spool has a file. The error wraps ErrNotFound only if the cluster has no copy.
+func (s *storage) checkFile(ctx context.Context, key string) error {
+	checkBucket := func() error {
+		if s.bucket == nil {
+			return bucket.ErrNotFound
+		}
+		return s.checkBucket(ctx, key)
+	}
+	if err := checkBucket(); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	} else if err := s.spool.Check(ctx, key); !errors.Is(err, spool.ErrNotFound) {
+		return err
+	} else if err := s.verifyArchive(ctx); err != nil {
+		return err
+	} else if err := checkBucket(); !errors.Is(err, bucket.ErrNotFound) { // It may have left the spool meanwhile.
+		return err
+	}
+	return fmt.Errorf("%w: the archive has no file %s", ErrNotFound, key)
+}

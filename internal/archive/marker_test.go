@@ -1,0 +1,93 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/archive/bucket"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+)
+
+// startStorage returns the storage of another process of f's cluster. An empty directory means no archive.url.
+func (f *fixture) startStorage(directory string) *storage {
+	options := f.options
+	if options.Bucket, options.BucketURL = nil, directory; directory != "" {
+		var err error
+		options.Bucket, err = bucket.Open(bucket.Location{Directory: directory, IsShared: true}, bucket.Options{})
+		require.NoError(f.t, err)
+	}
+	return newStorage(options, f.catalog, f.metrics)
+}
+
+// addUnmarkedItem adds a ready item and its page as release 0.4.0 does, and returns the page's key.
+func (f *fixture) addUnmarkedItem() (key string) {
+	item := catalog.Item{ID: 1, Kind: catalog.KindRecording, State: catalog.StateReady, ChannelName: "news", Pages: []recording.PageRef{{Checksum: 7, Count: 1, Duration: time.Second}}}
+	require.NoError(f.t, f.catalog.CreateItem(f.t.Context(), item))
+	key, content := formatPageKey(&item, 7), []byte("page")
+	require.NoError(f.t, f.options.Bucket.Put(f.t.Context(), key, buildFileHeader(key, content), content))
+	return key
+}
+
+func unmountDirectory(t *testing.T, directory string) (mount func()) {
+	hiddenPath := filepath.Join(t.TempDir(), "filesystem")
+	require.NoError(t, os.Rename(directory, hiddenPath))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	return func() {
+		require.NoError(t, os.Remove(directory), "a file was written beneath the mount point")
+		require.NoError(t, os.Rename(hiddenPath, directory))
+	}
+}
+
+func TestUnmountedArchiveTakesNoFileAndDeniesNone(t *testing.T) {
+	f := newFixture(t)
+	running := f.startStorage(f.directory)
+	require.NoError(t, running.putFile(t.Context(), testKey, []byte("segment"), putMode{}))
+	mount := unmountDirectory(t, f.directory)
+	for _, s := range []*storage{running, f.startStorage(f.directory), f.startStorage("")} {
+		require.Error(t, s.putFile(t.Context(), "news/1/1-source.ts", []byte("segment"), putMode{}), "the fixture's spool has no room")
+		_, err := s.readFile(t.Context(), testKey)
+		require.ErrorIs(t, err, errUnavailable)
+		require.ErrorIs(t, s.checkFile(t.Context(), testKey), errWrongArchive)
+		require.Contains(t, s.getFailure(), errWrongArchive.Error())
+	}
+	mount()
+	require.NoError(t, running.verifyArchive(t.Context()))
+	require.NoError(t, running.checkFile(t.Context(), testKey))
+	require.ErrorIs(t, running.checkFile(t.Context(), "news/1/1-source.ts"), ErrNotFound)
+}
+
+func TestArchiveWithoutAMarkerIsRecognizedByItsFiles(t *testing.T) {
+	f := newFixture(t)
+	key, s := f.addUnmarkedItem(), f.startStorage(f.directory)
+	mount := unmountDirectory(t, f.directory)
+	require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive)
+	mount()
+	require.NoError(t, s.verifyArchive(t.Context()))
+	content, err := s.readFile(t.Context(), key)
+	require.NoError(t, err)
+	require.Equal(t, "page", string(content))
+
+	require.NoError(t, newFixture(t).startStorage(f.directory).verifyArchive(t.Context()), "a new cluster may restore from it")
+	require.NoError(t, s.verifyArchive(t.Context()))
+}
+
+func TestArchiveURLChangesOnlyWithoutItemsOrWithTheMarker(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.startStorage("").verifyArchive(t.Context()), "the cluster has no archive")
+	misspelled, corrected := f.startStorage(t.TempDir()), f.startStorage(f.directory)
+	require.NoError(t, misspelled.verifyArchive(t.Context()))
+	require.NoError(t, corrected.verifyArchive(t.Context()))
+	require.ErrorIs(t, misspelled.verifyArchive(t.Context()), errWrongArchive)
+
+	f.addUnmarkedItem()
+	directory, markerKey := t.TempDir(), *corrected.marker.verifiedKey.Load()
+	moved := f.startStorage(directory)
+	require.ErrorContains(t, moved.verifyArchive(t.Context()), markerKey)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, markerKey), nil, 0o600))
+	require.NoError(t, moved.verifyArchive(t.Context()))
+}
