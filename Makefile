@@ -101,9 +101,9 @@ test-damage: CASES = 200
 test-damage:
 	go test ./test/faults -count 1 -v -timeout 3h -faults short -run TestRandomDamage -fault-seed $(SEED) -damage-cases $(CASES)
 
-# Upgrades clusters of releases 0.3.1, 0.3.0 and 0.2.3, which it builds from the git history: the first one server
+# Upgrades clusters of releases 0.4.0, 0.3.1, 0.3.0 and 0.2.3, which it builds from the git history: the first two one server
 # at a time under load, and all after a stop and after a crash.
-RELEASE_COMMITS = 5d09251 abf0b7b 90693ca
+RELEASE_COMMITS = e2371330 5d09251 abf0b7b 90693ca
 RELEASE_BINARIES = $(addprefix $(CURDIR)/bin/,$(RELEASE_COMMITS))
 test-upgrade: $(RELEASE_BINARIES)
 	status=0; for binary in $^; do \

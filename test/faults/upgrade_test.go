@@ -39,8 +39,9 @@ var releases = map[string]release{
 		formatVersion: 1, viewerStart: 14 * time.Second,
 		startError: "but the cluster was created with", clusterStartError: "no member has a readable log",
 	},
-	"5d09251": {formatVersion: 3, startError: "run a newer release", clusterStartError: "run a newer release"},
-	"abf0b7b": {formatVersion: 2, startError: "run a newer release", clusterStartError: "run a newer release"},
+	"e2371330": {formatVersion: 4, startError: "run a newer release", clusterStartError: "run a newer release"},
+	"5d09251":  {formatVersion: 3, startError: "run a newer release", clusterStartError: "run a newer release"},
+	"abf0b7b":  {formatVersion: 2, startError: "run a newer release", clusterStartError: "run a newer release"},
 }
 
 // The workers are processes of either release, which really use their CPUs, so the channels are few.
