@@ -65,7 +65,7 @@ func (s *server) buildMetadata() (err error) {
 	options := etcd.Options{
 		Name: s.config.Name, Zone: s.config.Zone, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
 		PeerListenAddress: s.config.Listen.EtcdPeer, ClientListenAddress: s.config.Listen.EtcdClient,
-		PeerClient: s.peerClient, IsSlow: s.isMemberSlow, OnCommitsLost: s.abort, Logger: s.logger, Registerer: s.metrics,
+		PeerClient: s.peerClient, IsSlow: s.isMemberSlow, CheckAddress: s.checkAddress, OnCommitsLost: s.abort, Logger: s.logger, Registerer: s.metrics,
 	}
 	for _, member := range s.config.Members {
 		options.Members = append(options.Members, etcd.Member{

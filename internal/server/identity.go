@@ -49,6 +49,15 @@ func (s *server) claimAddress(ctx context.Context) error {
 	return err
 }
 
+// checkAddress implements etcd.Options.CheckAddress. It stops a server that has moved while this process was paused or cut off.
+func (s *server) checkAddress(ctx context.Context) error {
+	err := s.addresses.Check(ctx, s.config.Name, s.readOwnAddress())
+	if errors.Is(err, membership.ErrFormerAddress) {
+		s.abort(err)
+	}
+	return err
+}
+
 // hasMemberMoved reports whether the member that is registered as server has another entry in its own
 // list of members than in this server's.
 func (s *server) hasMemberMoved(server cluster.Server) bool {

@@ -6,16 +6,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-const (
-	clusterSettingsKey = "v1/cluster-settings"
-	settingsRetryDelay = timing.Poll
-)
+const settingsRetryDelay = timing.Poll
 
 // clusterSettings are the parts of the configuration that give the stored data its meaning.
 type clusterSettings struct {
@@ -64,9 +62,11 @@ func (c clusterSettings) describe() string {
 // writeSettings stores settings if the key is still at revision, and returns what the key then holds.
 func (s *server) writeSettings(ctx context.Context, settings clusterSettings, revision int64) (stored clusterSettings, err error) {
 	value, _ := json.Marshal(settings) // No field can fail.
-	results, _, err := s.metadata.Commit(ctx, kv.Transaction{
-		Conditions: []kv.Condition{{Key: clusterSettingsKey, Revision: revision}}, Puts: []kv.Entry{{Key: clusterSettingsKey, Value: value}},
-	})
+	transaction := kv.Transaction{Conditions: []kv.Condition{{Key: etcd.SettingsKey, Revision: revision}}, Puts: []kv.Entry{{Key: etcd.SettingsKey, Value: value}}}
+	if settings.FormatVersion == wire.LatestVersion {
+		transaction.Puts = append(transaction.Puts, kv.Entry{Key: etcd.MinVersionKey, Value: []byte{wire.LatestVersion}})
+	}
+	results, _, err := s.metadata.Commit(ctx, transaction)
 	if err != nil || results[0].Succeeded {
 		return settings, err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -57,7 +58,7 @@ func (s *server) upgradeFormat(ctx context.Context) {
 // advanceFormat returns the stored format version, and takes one of two steps toward target, each only if check passes.
 // The first keeps older releases from starting, so what check finds before the second remains true.
 func (s *server) advanceFormat(ctx context.Context, target byte, check func(context.Context) error) (version byte, err error) {
-	entry, _, err := s.metadata.Get(ctx, clusterSettingsKey)
+	entry, _, err := s.metadata.Get(ctx, etcd.SettingsKey)
 	var settings clusterSettings
 	if err == nil {
 		err = json.Unmarshal(entry.Value, &settings)

@@ -75,3 +75,29 @@ func TestMovedServerRestartsBesideItsOldMachine(t *testing.T) {
 	require.NoError(t, old.Start())
 	require.NoError(t, old.WaitUntilReady(ctx))
 }
+
+// A witness has no heartbeat whose conflict would end its former process.
+func TestPausedWitnessExitsAfterItsMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	former := c.GetServers()[2]
+	require.NoError(t, former.Stop(t.Context()))
+	c.waitUntil("the server is removed", func() bool { return c.Admin.RemoveServer(t.Context(), former.Name) == nil })
+	former.Config.MetadataOnly = true
+	data, err := former.Config.Render()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(former.ConfigPath, data, 0o600))
+	const startMessage = "server started with only its etcd member"
+	require.NoError(t, former.Start())
+	c.waitUntil("the witness has started", func() bool { return strings.Contains(c.readFile(former.LogPath), startMessage) })
+	require.NoError(t, former.Pause())
+
+	moved := c.startProcess("moved", binaryPath, "server", "--config", writeDuplicateConfig(t, former))
+	c.waitUntil("the moved witness is ready", func() bool {
+		return strings.Contains(c.readFile(moved.LogPath), startMessage) && c.fetchURL(strings.Replace(former.URL, "127.0.0.1", "127.0.0.2", 1)+"/readyz").status == http.StatusOK
+	})
+	require.NoError(t, former.Resume())
+	c.waitUntil("the former process exits", func() bool { return !former.IsRunning() })
+	require.Contains(t, c.readFile(former.LogPath), "has left "+former.Config.Advertise.PeerURL)
+	require.True(t, moved.IsRunning())
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 const (
@@ -32,6 +33,8 @@ type replacement struct {
 	// EtcdPeerURL, if set, overrides the leader's configuration. A machine that replaces a lost one can
 	// so join under a new address, before the others can be restarted with it.
 	EtcdPeerURL string `json:"etcd_peer_url,omitempty"`
+	// Version is the wire.LatestVersion of a member that asks to join. It is absent before version 5.
+	Version byte `json:"version,omitempty"`
 }
 
 func requestReplacement(ctx context.Context, options *Options, leader *report, request replacement) error {
@@ -42,10 +45,18 @@ func requestReplacement(ctx context.Context, options *Options, leader *report, r
 	return err
 }
 
+// requestAdmission takes a report that precedes the check of the address, so OldID protects a successor that joins after it.
 func (s *supervisor) requestAdmission(ctx context.Context, leader *report, id memberID) error {
+	if s.options.CheckAddress != nil {
+		checkCtx, cancel := context.WithTimeout(ctx, admissionTimeout)
+		defer cancel()
+		if err := s.options.CheckAddress(checkCtx); err != nil {
+			return err
+		}
+	}
 	self, _ := s.options.findMember(s.options.Name)
 	return requestReplacement(ctx, s.options, leader, replacement{
-		Name: self.Name, OldID: leader.Configuration.findID(self.Name), NewID: id, EtcdPeerURL: self.EtcdPeerURL,
+		Name: self.Name, OldID: leader.Configuration.findID(self.Name), NewID: id, EtcdPeerURL: self.EtcdPeerURL, Version: wire.LatestVersion,
 	})
 }
 
@@ -88,6 +99,11 @@ func (s *supervisor) changeMembers(ctx context.Context, i *instance, request rep
 	// one would stay in the log, and take effect at some later time.
 	if _, err := i.confirmQuorum(ctx); err != nil {
 		return fmt.Errorf("confirm the quorum: %w", err)
+	}
+	if request.NewID != 0 && !request.IsDemotion {
+		if err := i.checkVersion(ctx, request.Version); err != nil {
+			return err
+		}
 	}
 	if id != 0 {
 		if _, err := i.server.RemoveMember(ctx, uint64(id)); err != nil {

@@ -81,7 +81,7 @@ func (e *endpoint) runTransaction(ctx context.Context, request *pb.TxnRequest) (
 	if server := e.getLocalKV(); server != nil {
 		return server.Txn(ctx, request)
 	}
-	return pb.NewKVClient(e.connection).Txn(ctx, request)
+	return pb.NewKVClient(e.connection).Txn(addVersionHeader(ctx), request)
 }
 
 // rankEndpoints orders the members by preference. Among the healthy ones, the local member costs

@@ -139,7 +139,7 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 	i.updateObservation()
 	g.startServer(i.server, &i.checkpointMutex)
 	i.kv = v3rpc.NewKVServer(i.server)
-	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
+	i.clients = v3rpc.Server(i.server, serverTLS, interceptCall, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
 	routes := http.NewServeMux()
@@ -204,11 +204,6 @@ func (i *instance) close() {
 	case <-stopped:
 	case <-time.After(timeout):
 	}
-}
-
-func interceptPanics(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
-	err = recoverPanic(func() (err error) { response, err = handle(ctx, request); return err })
-	return response, err
 }
 
 // raftResponseWriter replaces status 403. etcd sends it for a message to a previous identity at the

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -47,6 +48,9 @@ type Options struct {
 	PeerClient *http.Client // Authenticates to the peer routes.
 	// IsSlow, if set, reports whether a server's links are slow, lossy or silent. Its member then does not lead.
 	IsSlow func(cluster.ServerID) bool
+	// CheckAddress, if set, precedes each request to join a group that has a leader. It fails if the name
+	// has moved to another machine, whose member this one would displace. It may call the Store.
+	CheckAddress func(context.Context) error
 	// OnCommitsLost, if set, receives the first error that wraps ErrCommitsLost. It must not block. The caller
 	// must then discard what it has read, and replace the Store.
 	OnCommitsLost func(error)

@@ -75,33 +75,42 @@ func (a *Addresses) Find(name string) Address {
 	return Address{}
 }
 
+// Check applies CheckSuccessor to the committed address of the server name.
+func (a *Addresses) Check(ctx context.Context, name string, own Address) error {
+	_, _, err := a.readPredecessor(ctx, name, own)
+	return err
+}
+
+func (a *Addresses) readPredecessor(ctx context.Context, name string, own Address) (stored Address, revision int64, _ error) {
+	entry, _, err := a.Store.Get(ctx, addressPrefix+name)
+	if err != nil || entry.Revision == 0 {
+		return Address{}, 0, err
+	}
+	if err := json.Unmarshal(entry.Value, &stored); err != nil {
+		return Address{}, 0, fmt.Errorf("decode key %q: %w", entry.Key, err)
+	}
+	return stored, entry.Revision, stored.CheckSuccessor(name, own)
+}
+
 // Claim commits PeerURL and MemberURL of own, whose ClaimID is the one on the server's disk. It returns the
 // ID to keep there. After an error other than ErrFormerAddress, it can be repeated.
 func (a *Addresses) Claim(ctx context.Context, name string, own Address) (claimID string, _ error) {
-	entry, _, err := a.Store.Get(ctx, addressPrefix+name)
-	for err == nil {
-		var stored Address
-		if entry.Revision != 0 {
-			if err := json.Unmarshal(entry.Value, &stored); err != nil {
-				return "", fmt.Errorf("decode key %q: %w", entry.Key, err)
-			}
-		}
-		if err := stored.CheckSuccessor(name, own); err != nil {
+	for {
+		stored, revision, err := a.readPredecessor(ctx, name, own)
+		if err != nil {
 			return "", err
 		}
 		if stored.PeerURL == own.PeerURL && stored.MemberURL == own.MemberURL {
 			return stored.ClaimID, nil
 		}
 		value, _ := json.Marshal(stored.moveTo(own)) // No field can fail.
-		_, _, err = a.Store.Commit(ctx, kv.Transaction{
-			Conditions: []kv.Condition{{Key: addressPrefix + name, Revision: entry.Revision}},
+		if _, _, err := a.Store.Commit(ctx, kv.Transaction{
+			Conditions: []kv.Condition{{Key: addressPrefix + name, Revision: revision}},
 			Puts:       []kv.Entry{{Key: addressPrefix + name, Value: value}},
-		})
-		if err == nil {
-			entry, _, err = a.Store.Get(ctx, addressPrefix+name)
+		}); err != nil {
+			return "", err
 		}
 	}
-	return "", err
 }
 
 func (a Address) moveTo(next Address) Address {
