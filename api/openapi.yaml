@@ -778,8 +778,8 @@ paths:
     post:
       operationId: addRevocations
       tags: [access]
-      summary: Revoke tokens, also those that a later restore adds
-      description: "`sparecast restore` first sends the `revoked-tokens.json` beside its client file."
+      summary: Revoke tokens and signing keys, also those that a later restore adds
+      description: "`sparecast restore` first sends the `revoked-tokens.json` beside its client file. A list that leaves no admin token without expiry gets 409."
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, properties: {revocations: {$ref: "#/components/schemas/Revocations"}}}}}
@@ -1076,16 +1076,20 @@ paths:
       operationId: restoreBackup
       tags: [cluster]
       summary: Add the content of a backup
-      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted. A channel gets the backup's recordings and read tokens only if it has the backup's stream key.
+      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted. A channel gets the backup's recordings and read tokens only if it has the backup's stream key. What the backup or the cluster has hidden stays hidden. The body may take any time while it progresses. `sparecast restore` sends a large backup's `recordings`, with their channels, and its `usage` in further requests.
       parameters:
         - name: on_conflict
           in: query
-          description: Applies to a channel or pool that exists with other settings.
+          description: Applies to a channel, pool or ladder that exists with other settings, to a setting that differs from the value in effect in a cluster with channels, and to an archive that lacks the backup's newest recordings.
           schema: {type: string, enum: [fail, skip, overwrite], default: fail}
         - name: skip_deleted
           in: query
-          description: Skips a channel that was deleted within the last day. If the cluster and the backup are both older, a missing channel is a conflict. `false` creates them all, with their old keys.
+          description: Skips a channel that was deleted within the last day. If the cluster and the backup are both older, a missing channel is a conflict. `false` creates them all, with their old keys, and adds the recordings that a newer, restored backup lacks.
           schema: {type: boolean, default: true}
+        - name: replaces_original
+          in: query
+          description: Confirms that the clusters of this and all earlier restores are gone. Until 24 hours later, no restored recording is purged. Without it, a cluster with another secret does not get the backup's `webhook.url`. The backup may have only its `version`.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
@@ -1102,6 +1106,28 @@ paths:
                   unchanged: {type: integer}
                   skipped: {type: integer}
                   overwritten: {type: integer}
+                  recordings: {type: object, additionalProperties: {type: integer}, description: "The part of the four counts that is for recordings, clips and evidence."}
+                  warnings: {type: array, items: {type: string}, description: "What was not restored or differs from the original, and what to do."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/archive/orphans:
+    get:
+      operationId: listOrphans
+      tags: [cluster]
+      summary: List the archive's directories that belong to no recording, clip or evidence
+      description: They were written after a restored backup, or by another cluster. This cluster neither plays nor purges them.
+      parameters:
+        - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
+      responses:
+        "200":
+          description: A page, which may be empty although another follows.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [directories]
+                properties:
+                  directories: {type: array, items: {type: string}, description: Each is `CHANNEL/ID`.}
+                  next: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/worker/session:
@@ -1470,6 +1496,26 @@ components:
           type: object
           description: The IDs that each signed channel has had. A restored channel gets a new one, and still accepts these in a playback token's `channel_id`.
           additionalProperties: {type: array, maxItems: 8, items: {type: string}}
+        archive_retention_days: {type: integer, description: "The value in effect. A restore treats it as a setting if the cluster's is shorter."}
+        cluster_secret_fingerprint: {type: string, description: Tells whether a restore keeps the SRT passphrases.}
+        usage:
+          type: array
+          description: The pools' usage by day, and by the cluster that recorded it.
+          items:
+            type: object
+            required: [pool, source, spans]
+            properties:
+              pool: {$ref: "#/components/schemas/Name"}
+              source: {type: string}
+              spans: {type: array, items: {type: object, additionalProperties: {type: number}}}
+        deleted_recordings:
+          type: array
+          description: Those that await their purge. A restore keeps them hidden, and purges them.
+          items: {type: object, required: [id, channel], properties: {id: {type: string}, channel: {$ref: "#/components/schemas/Name"}}}
+        unfinished_recordings:
+          type: array
+          description: Those in progress, which a restore only reports.
+          items: {type: object, required: [id, channel], properties: {id: {type: string}, channel: {$ref: "#/components/schemas/Name"}}}
         recordings:
           type: array
           description: The ready recordings, clips and evidence. A restore adds those whose files its cluster's archive has.
@@ -1643,6 +1689,8 @@ components:
             recordings: {type: integer, description: That this server is writing.}
             spool_bytes: {type: integer}
             spool_limit_bytes: {type: integer}
+            awaits_replacement: {type: boolean, description: No restored recording is purged until a restore with `replaces_original`.}
+            shorter_retention_at: {type: string, format: date-time, description: When a shorter `archive.retention_days` begins to purge recordings.}
             error: {type: string, description: "Why uploads fail, while they do."}
         unresponsive: {type: array, items: {type: string}, description: "The servers that this one's writes do not wait for, although they would add a zone."}
         expiring_certificates:

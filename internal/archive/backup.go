@@ -3,39 +3,65 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/pocket-arena/sparecast/internal/archive/bucket"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
 )
 
-const parallelRestoreChecks = 64
+// Backup is the catalog. The items' files stay in the archive.
+type Backup struct {
+	// Recordings are the ready items of the channels that exist, oldest first.
+	Recordings []*catalog.Item `json:"recordings,omitempty"`
+	// Deleted items await their purge. A restore keeps them hidden, and purges them.
+	Deleted []ItemRef `json:"deleted_recordings,omitempty"`
+	// Unfinished recordings have their index in a shard's log, so a restore only reports them.
+	Unfinished []ItemRef `json:"unfinished_recordings,omitempty"`
+}
 
-// CreateBackup returns the ready items of the channels that exist, oldest first. Their files stay in the archive.
-func (s *Service) CreateBackup(ctx context.Context) ([]*catalog.Item, error) {
+// ItemRef names the directory of an item's files.
+type ItemRef struct {
+	ID          recording.ID `json:"id"`
+	ChannelName string       `json:"channel"`
+}
+
+// CreateBackup returns the current catalog.
+func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 	if err := s.catalog.Confirm(ctx); err != nil {
-		return nil, err
+		return backup, err
 	}
-	items := slices.DeleteFunc(s.catalog.ListAll(), func(item *catalog.Item) bool {
-		_, exists := s.options.Registry.GetChannel(item.Channel)
-		return !exists || item.State != catalog.StateReady || !item.IsListed()
-	})
+	items := s.catalog.ListAll()
 	slices.SortFunc(items, func(a, b *catalog.Item) int {
 		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.FirstSequence, b.FirstSequence), cmp.Compare(a.ID, b.ID))
 	})
-	return items, nil
+	isChannelDeleted := map[channel.ID]bool{}
+	for _, item := range items {
+		isDeleted, isChecked := isChannelDeleted[item.Channel]
+		if _, exists := s.options.Registry.GetChannel(item.Channel); !isChecked && !exists && item.DeletedAt == 0 {
+			var err error
+			if isDeleted, err = s.options.Registry.IsDeleted(ctx, item.Channel); err != nil {
+				return Backup{}, err
+			}
+			isChannelDeleted[item.Channel] = isDeleted
+		}
+		switch ref := (ItemRef{item.ID, item.ChannelName}); {
+		case isDeleted || item.DeletedAt != 0 || item.State == catalog.StatePurging:
+			backup.Deleted = append(backup.Deleted, ref)
+		case item.State == catalog.StateReady:
+			backup.Recordings = append(backup.Recordings, item)
+		case item.IsListed():
+			backup.Unfinished = append(backup.Unfinished, ref)
+		}
+	}
+	return backup, nil
 }
 
-// ValidateBackup checks the result of CreateBackup.
-func ValidateBackup(items []*catalog.Item) error {
+// Validate checks the result of CreateBackup.
+func (b Backup) Validate() error {
 	isSeen := map[recording.ID]bool{0: true}
-	for index, item := range items {
+	for index, item := range b.Recordings {
 		isInvalidPage := func(page recording.PageRef) bool {
 			return page.Count < 1 || page.Count > 2*recording.MaxLength || page.Duration <= 0
 		}
@@ -50,43 +76,13 @@ func ValidateBackup(items []*catalog.Item) error {
 		}
 		isSeen[item.ID] = true
 	}
+	for field, refs := range map[string][]ItemRef{"deleted_recordings": b.Deleted, "unfinished_recordings": b.Unfinished} {
+		for index, ref := range refs {
+			if isSeen[ref.ID] || channel.ValidateName("channel", ref.ChannelName) != nil {
+				return fmt.Errorf("%w: %s[%d] needs a unique id and a valid channel", ErrInvalidArgument, field, index)
+			}
+			isSeen[ref.ID] = true
+		}
+	}
 	return nil
-}
-
-// RestoreBackup adds the valid items that the catalog lacks and the archive still has, to the channels of their names.
-// It returns how many it has added, and how many exist already.
-func (s *Service) RestoreBackup(ctx context.Context, items []*catalog.Item, channelIDs map[string]channel.ID) (createdCount, unchangedCount int, err error) {
-	if err := s.catalog.Confirm(ctx); err != nil {
-		return 0, 0, err
-	}
-	isRestorable := make([]bool, len(items))
-	group, checkCtx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelRestoreChecks)
-	for index, item := range items {
-		item.Channel, item.State, item.Order, item.Window = channelIDs[item.ChannelName], catalog.StateReady, int64(index-len(items)), -1
-		storedPage := slices.IndexFunc(item.Pages, func(page recording.PageRef) bool { return page.Checksum != 0 })
-		if existing := s.catalog.FindItem(item.ID); existing != nil && existing.IsListed() && existing.Channel == item.Channel {
-			unchangedCount++
-		} else if existing == nil && item.Channel != 0 && storedPage >= 0 && s.options.Bucket != nil {
-			group.Go(func() error {
-				err := s.storage.checkBucket(checkCtx, formatPageKey(item, item.Pages[storedPage].Checksum))
-				if isRestorable[index] = err == nil; errors.Is(err, bucket.ErrNotFound) {
-					return nil
-				}
-				return err
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return 0, 0, fmt.Errorf("the channels are restored, but not their recordings; repeat the restore: %w", err)
-	}
-	restored := map[recording.ID]*catalog.Item{}
-	var ids []recording.ID
-	for index, item := range items {
-		if isRestorable[index] {
-			restored[item.ID], ids = item, append(ids, item.ID)
-		}
-	}
-	edit := func(id recording.ID, current *catalog.Item) *catalog.Item { return cmp.Or(current, restored[id]) }
-	return len(ids), unchangedCount, s.catalog.EditItems(ctx, edit, ids...)
 }

@@ -55,6 +55,7 @@ type Status struct {
 	SpoolLimitBytes int64 `json:"spool_limit_bytes"`
 	// Error says why uploads fail, while they do.
 	Error string `json:"error,omitempty"`
+	PurgeStatus
 }
 
 // GetStatus needs no quorum. It returns nil while there is neither an archive nor evidence.
@@ -62,5 +63,5 @@ func (s *Service) GetStatus() *Status {
 	if s.options.Bucket == nil && s.options.Spool.GetUsedBytes() == 0 {
 		return nil
 	}
-	return &Status{int(s.recordingCount.Load()), s.options.Spool.GetUsedBytes(), s.options.Spool.GetQuota(), s.storage.getFailure()}
+	return &Status{int(s.recordingCount.Load()), s.options.Spool.GetUsedBytes(), s.options.Spool.GetQuota(), s.storage.getFailure(), s.getPurgeStatus()}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -68,18 +69,32 @@ func (s *Service) markDeleted(ctx context.Context, ids ...recording.ID) error {
 func (s *Service) runPurges(ctx context.Context) {
 	monotonic.Repeat(ctx, timing.Housekeeping, func() {
 		view, _ := s.options.Membership.GetView()
+		var err error
 		if controller, _ := view.FindController(); controller.ID == view.Self {
-			if err := s.purgeItems(ctx, s.readClock(ctx)); err != nil && ctx.Err() == nil {
-				s.options.Logger.Warn("purging the archive failed; retrying later", "error", err)
-			}
+			err = s.purgeItems(ctx, s.readClock(ctx))
+		}
+		if s.storage.recordPurge(err); err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("purging the archive failed; retrying later", "error", err)
 		}
 	})
 }
 
 func (s *Service) purgeItems(ctx context.Context, now clockReading) error {
+	// A restore writes the state before its items, so they are read in the opposite order.
+	items := s.catalog.ListAll()
+	var state catalog.PurgeState
+	var policyErr error
+	if now.isConfirmed {
+		state, policyErr = s.updatePurgeState(ctx, items, now)
+	}
+	isDue := func(item *catalog.Item) bool {
+		// Only evidence can do without an archive. Otherwise a purge would drop the item and leave its files.
+		return now.isConfirmed && policyErr == nil && (s.options.Bucket != nil || item.Kind == catalog.KindEvidence) &&
+			!isHeld(item, state, now.earliest) && s.isDue(item, state.Retention, now.earliest)
+	}
 	isDeleted := map[channel.ID]bool{}
 	var orphans, due []recording.ID
-	for _, item := range s.catalog.ListAll() {
+	for _, item := range items {
 		if _, isChecked := isDeleted[item.Channel]; !isChecked {
 			// The mirror also lacks a channel that was created a moment ago.
 			if _, exists := s.options.Registry.GetChannel(item.Channel); !exists {
@@ -88,15 +103,20 @@ func (s *Service) purgeItems(ctx context.Context, now clockReading) error {
 		}
 		if item.DeletedAt == 0 && isDeleted[item.Channel] {
 			orphans = append(orphans, item.ID)
-		} else if now.isConfirmed && s.isDue(item, now.earliest) {
+		} else if isDue(item) {
 			due = append(due, item.ID)
 		}
 	}
-	if len(orphans)+len(due) == 0 {
-		return nil
+	if len(due) > 0 {
+		if policyErr = s.storage.verifyArchive(ctx); policyErr != nil {
+			due = nil
+		}
 	}
-	err := errors.Join(s.markDeleted(ctx, orphans...), s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
-		isChanged := item.State != catalog.StatePurging && s.isDue(item, now.earliest)
+	if len(orphans)+len(due) == 0 {
+		return policyErr
+	}
+	err := errors.Join(policyErr, s.markDeleted(ctx, orphans...), s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
+		isChanged := item.State != catalog.StatePurging && isDue(item)
 		item.State = catalog.StatePurging
 		return isChanged
 	}), due...), s.catalog.Confirm(ctx))
@@ -111,7 +131,7 @@ func (s *Service) purgeItems(ctx context.Context, now clockReading) error {
 }
 
 // isDue reports whether an item's files are to be deleted at now.
-func (s *Service) isDue(item *catalog.Item, now int64) bool {
+func (s *Service) isDue(item *catalog.Item, retention time.Duration, now int64) bool {
 	age := time.Duration(now - item.WrittenAt)
 	switch {
 	case item.State == catalog.StatePurging:
@@ -125,18 +145,23 @@ func (s *Service) isDue(item *catalog.Item, now int64) bool {
 	case item.State == catalog.StateWriting: // It is about to be ready, unless a recovery of the metadata has dropped its log.
 		age -= maxRecordingDuration
 	}
-	retention := s.options.GetRetention()
 	return retention > 0 && age >= retention
 }
 
 func (s *Service) purgeItem(ctx context.Context, item *catalog.Item) error {
 	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
 	defer cancel()
-	if s.options.Bucket != nil {
+	if _, isEmptied := s.emptiedIDs.Load(item.ID); !isEmptied && s.options.Bucket != nil {
 		if err := s.options.Bucket.DeleteDirectory(ctx, item.GetDirectory()); err != nil {
 			return err
 		}
 	}
+	// A server deletes its spooled files only if it has seen that their item is being purged.
+	if view, _ := s.options.Membership.GetView(); slices.ContainsFunc(view.Servers, func(server cluster.Server) bool { return !server.IsLive() && server.ID != view.Self }) {
+		s.emptiedIDs.Store(item.ID, nil)
+		return nil
+	}
+	s.emptiedIDs.Delete(item.ID)
 	s.metrics.purged.Inc()
 	return s.catalog.EditItems(ctx, func(recording.ID, *catalog.Item) *catalog.Item { return nil }, item.ID)
 }

@@ -108,6 +108,7 @@ type Service struct {
 	audioSlots  *semaphore.Weighted
 
 	recordingCount atomic.Int64
+	emptiedIDs     sync.Map // Of the purging items whose files this process has deleted from the bucket.
 }
 
 // New returns a service that does nothing until Run.
@@ -129,6 +130,7 @@ func New(options Options) (*Service, error) {
 // RegisterPeerRoutes registers the routes that other servers call.
 func (s *Service) RegisterPeerRoutes(router httpapi.Router) {
 	s.options.Spool.RegisterPeerRoutes(router)
+	getRetention.Handle(router, func(context.Context, struct{}) (time.Duration, error) { return s.options.GetRetention(), nil })
 	getWallClock.Handle(router, func(context.Context, struct{}) (int64, error) { return time.Now().UnixNano(), nil })
 }
 

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -136,6 +135,7 @@ func TestPurges(t *testing.T) {
 	f.retention = 0
 	require.Len(t, f.runPurge(1000*day), 4)
 	f.retention = 30 * day
+	require.Len(t, f.runPurge(29*day), 4)
 	require.Equal(t, []recording.ID{inProgress, deletedInProgress, abandoned}, f.runPurge(31*day))
 	require.Equal(t, []recording.ID{inProgress, deletedInProgress}, f.runPurge(33*day))
 }
@@ -191,18 +191,14 @@ func TestBackupKeepsEveryFieldThatARestoreNeeds(t *testing.T) {
 	for _, added := range []catalog.Item{item, purged, deleted} {
 		source.addItem(added)
 	}
-	items, err := source.CreateBackup(t.Context())
+	backup := source.copyBackup()
+	require.Len(t, backup.Recordings, 2)
+	result, err := target.RestoreBackup(t.Context(), backup, RestoreOptions{ChannelIDs: map[string]channel.ID{"news": offlineID}})
 	require.NoError(t, err)
-	text, err := json.Marshal(items)
-	require.NoError(t, err)
-	var decoded []*catalog.Item
-	require.NoError(t, json.Unmarshal(text, &decoded))
-	require.Len(t, decoded, 2)
-	require.NoError(t, ValidateBackup(decoded))
-	createdCount, _, err := target.RestoreBackup(t.Context(), decoded, map[string]channel.ID{"news": offlineID})
-	require.NoError(t, err)
-	require.Equal(t, 1, createdCount, "the archive has no page of the other")
+	require.Equal(t, RestoreResult{Created: 1, WithoutFiles: 1}, result, "the archive has no page of the other")
 	require.NoError(t, target.catalog.Confirm(t.Context()))
-	item.Channel, item.Order, item.Window = offlineID, -1, -1
-	require.Equal(t, []*catalog.Item{&item}, target.catalog.ListAll())
+	item.Channel, item.Order, item.Window = offlineID, computeInheritedOrder(&item), -1
+	require.Equal(t, &item, target.catalog.FindItem(item.ID))
+	require.Nil(t, target.catalog.FindItem(purged.ID))
+	require.False(t, target.catalog.FindItem(deleted.ID).IsListed())
 }

@@ -29,13 +29,21 @@ func newSigningKeyCommand() *cobra.Command {
 			func(ctx context.Context, client *admin.Client, _ []string) (admin.SigningKeyList, error) {
 				return client.ListSigningKeys(ctx)
 			}, printSigningKeys),
-		newOperatorCommand(&cobra.Command{Use: "revoke ID", Short: "Revoke a key and all its playback tokens for good", Args: cobra.ExactArgs(1)},
-			func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
-				return map[string]string{"revoked": arguments[0]}, client.RevokeSigningKey(ctx, arguments[0])
-			}, func(w io.Writer, result map[string]string) {
-				fmt.Fprintf(w, "Revoked signing key %s.\n", result["revoked"])
-			}),
+		newSigningKeyRevokeCommand(),
 	)
+}
+
+func newSigningKeyRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a key and all its playback tokens for good", Args: cobra.ExactArgs(1)}
+	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
+		if err := client.RevokeSigningKey(ctx, arguments[0]); err != nil {
+			return nil, err
+		}
+		saveRevocation(command, arguments[0], "Take a new backup, because the revocation cannot be recorded beside %s: %v\n")
+		return map[string]string{"revoked": arguments[0]}, nil
+	}, func(w io.Writer, result map[string]string) {
+		fmt.Fprintf(w, "Revoked signing key %s.\n", result["revoked"])
+	})
 }
 
 func newSigningKeyCreateCommand() *cobra.Command {

@@ -25,6 +25,7 @@ func newRecordingCommand() *cobra.Command {
 				return client.GetRecording(ctx, arguments[0])
 			}, printRecording),
 		newClipCommand(),
+		newOrphansCommand(),
 		newOperatorCommand(&cobra.Command{
 			Use: "export ID FILE", Short: "Save the source of a recording, a clip or evidence, also of a banned channel",
 			Long: "FILE must not exist. Its name ends in .ts, or for a clip or evidence also in .mp4.", Args: cobra.ExactArgs(2),

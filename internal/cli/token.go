@@ -33,13 +33,18 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err := client.RevokeToken(ctx, arguments[0]); err != nil {
 			return nil, err
 		}
-		if path := getClientPath(command); path != "" {
-			if err := operatorDirectory(filepath.Dir(path)).recordRevocation(arguments[0]); err != nil {
-				fmt.Fprintf(command.ErrOrStderr(), "Replace the token's files beside %s and take a new backup, because the revocation cannot be recorded there: %v\n", path, err)
-			}
-		}
+		saveRevocation(command, arguments[0], "Replace the token's files beside %s and take a new backup, because the revocation cannot be recorded there: %v\n")
 		return map[string]string{"revoked": arguments[0]}, nil
 	}, func(w io.Writer, result map[string]string) { fmt.Fprintf(w, "Revoked token %s.\n", result["revoked"]) })
+}
+
+// saveRevocation records id beside the client file, if there is one. failureFormat takes that file's path and the error.
+func saveRevocation(command *cobra.Command, id, failureFormat string) {
+	if path := getClientPath(command); path != "" && registry.IsRevocationID(id) {
+		if err := operatorDirectory(filepath.Dir(path)).recordRevocation(id); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), failureFormat, path, err)
+		}
+	}
 }
 
 func newTokenCreateCommand() *cobra.Command {

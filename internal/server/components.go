@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -92,7 +93,11 @@ func (s *server) buildMetadata() (err error) {
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
-		DefaultLadder: s.config.Ladder, IsStoreFull: s.metadata.IsFull, HasArchive: s.config.Archive.URL != "", ValidateSettings: s.validateSettings, Format: &s.format,
+		DefaultLadder: s.config.Ladder, IsStoreFull: s.metadata.IsFull, HasArchive: s.config.Archive.URL != "", Format: &s.format,
+		ValidateSettings: func(update registry.Settings) error {
+			return cmp.Or(s.validateSettings(update), s.checkStorageTime(update))
+		},
+		ResolveSettings: s.describeSettings,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)

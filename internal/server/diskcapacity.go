@@ -52,6 +52,7 @@ func selectAdmissionDisk(own diskLoad, disks []diskLoad, serverCount int) diskLo
 // updateAdmissionDisk takes a sample of the own disk's write rate, and sets s.capacity.diskBytes.
 func (s *server) updateAdmissionDisk(writeRate float64) diskLoad {
 	s.diskWriteRate.addSample(writeRate)
+	s.sustainedWriteRate.addSample(writeRate)
 	own, err := s.describeDisk() // The capacity is 0 until the filesystem has reported its space.
 	own.WriteRate = writeRate
 	disks := []diskLoad{own}

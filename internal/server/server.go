@@ -90,10 +90,11 @@ type server struct {
 	clients      sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
 	capacity     capacity
 
-	neighbors     neighborReports
-	conflicts     conflictingKeys
-	diskWriteRate rateWindow
-	diskFullAt    atomic.Pointer[time.Time] // When measureLoad last found the disk full.
+	neighbors          neighborReports
+	conflicts          conflictingKeys
+	diskWriteRate      rateWindow
+	sustainedWriteRate sustainedRate
+	diskFullAt         atomic.Pointer[time.Time] // When measureLoad last found the disk full.
 	// isDiskTooSmall is set while even the empty store would count as full. Admission then relies on the other disks.
 	isDiskTooSmall atomic.Bool
 

@@ -110,12 +110,14 @@ func TestWriteReleaseArchive(t *testing.T) {
 	testenv.RunProgram(t, "tar", append([]string{"--create", "--gzip", "--sparse", "--file", archive, "--directory", sparseCopy}, names...)...)
 }
 
-// readBackup returns the whole registry, without the time of the backup.
+// readBackup returns the whole registry, without the time of the backup and what earlier releases omitted.
 func (c *testCluster) readBackup() (backup map[string]any) {
 	encoded, err := c.Admin.CreateBackup(c.t.Context())
 	require.NoError(c.t, err)
 	require.NoError(c.t, json.Unmarshal(encoded, &backup))
-	delete(backup, "created_at")
+	for _, field := range []string{"created_at", "cluster_secret_fingerprint", "usage"} {
+		delete(backup, field)
+	}
 	return backup
 }
 

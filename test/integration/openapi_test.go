@@ -169,7 +169,7 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	callRoute("GET /hls/{channel}/thumbnail.jpg", "", http.StatusNotFound)
 	callRoute("POST /v1/restore", callRoute("GET /v1/backup", "", http.StatusOK), http.StatusOK)
 	for _, path := range []string{
-		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/ladders", "/v1/ladders/{name}", "/v1/pools", "/v1/pools/{pool}", "/v1/servers/{name}/drain", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",
+		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/archive/orphans", "/v1/ladders", "/v1/ladders/{name}", "/v1/pools", "/v1/pools/{pool}", "/v1/servers/{name}/drain", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",
 		"/watch/{channel}", "/hls/{channel}/master.m3u8", "/hls/{channel}/master-gaps.m3u8", "/hls/{channel}/{rendition}/{playlist}",
 	} {
 		callRoute("GET "+path, "", http.StatusOK)

@@ -47,6 +47,8 @@ type Catalog struct {
 	lists    map[listKey][]*Item // Oldest first.
 	revision int64               // Of the mirror, or -1 before its first snapshot.
 	advanced chan struct{}       // Closed when revision changes.
+
+	purgeState PurgeState
 }
 
 // New returns a catalog that is empty until Run.
@@ -71,6 +73,9 @@ func (c *Catalog) applyChange(change kv.Change) {
 		c.items, c.lists = make(map[recording.ID]*Item, len(change.Entries)), map[listKey][]*Item{}
 	}
 	for _, entry := range change.Entries {
+		if entry.Key == purgeStateKey {
+			c.purgeState, _ = decodePurgeState(entry) // EditPurgeState reports the error.
+		}
 		var id recording.ID
 		if id.UnmarshalText([]byte(strings.TrimPrefix(entry.Key, itemPrefix))) != nil {
 			continue

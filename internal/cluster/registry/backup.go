@@ -2,6 +2,9 @@ package registry
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -25,6 +28,13 @@ type Backup struct {
 	Ladders     []Ladder     `json:"ladders,omitempty"`
 	// PlaybackIDs has, for each signed channel, the values of the claim channel_id that admit to it.
 	PlaybackIDs map[string][]string `json:"playback_ids,omitempty"`
+
+	// The remaining fields need format version 5.
+
+	// RetentionDays is archive.retention_days in effect, also if a configuration file sets it.
+	RetentionDays *int `json:"archive_retention_days,omitempty"`
+	// SecretFingerprint tells whether a cluster has the same secret, and so derives the same SRT passphrases.
+	SecretFingerprint string `json:"cluster_secret_fingerprint,omitempty"`
 }
 
 // CreateBackup returns the current registry.
@@ -34,6 +44,12 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
 			Pools: r.GetPools(), Tokens: r.mirror.exportTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
 			Ladders: r.mirror.ladders.listValues(),
+		}
+		if r.HasBackupExtensions() {
+			backup.SecretFingerprint = r.computeSecretFingerprint()
+			if days, isKnown := r.getRetentionDays(backup.Settings); isKnown && r.options.HasArchive {
+				backup.RetentionDays = &days
+			}
 		}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
@@ -47,6 +63,28 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	})
 	slices.SortFunc(backup.Channels, func(a, b ChannelSettings) int { return strings.Compare(a.Name, b.Name) })
 	return backup, err
+}
+
+// HasBackupExtensions reports whether every server accepts the fields that format version 5 added to a backup.
+func (r *Registry) HasBackupExtensions() bool { return r.options.Format.GetVersion() >= 5 }
+
+func (r *Registry) computeSecretFingerprint() string {
+	if r.options.ClusterSecret == "" {
+		return ""
+	}
+	mac := hmac.New(sha256.New, []byte(r.options.ClusterSecret))
+	mac.Write([]byte("backup fingerprint"))
+	return hex.EncodeToString(mac.Sum(nil)[:8])
+}
+
+// HasOtherSecrets reports whether backup is from a cluster that another 'sparecast init' has created. For a backup
+// without a fingerprint, the sign is that it has tokens, but not the caller's.
+func (r *Registry) HasOtherSecrets(ctx context.Context, backup Backup) bool {
+	if backup.SecretFingerprint != "" {
+		return backup.SecretFingerprint != r.computeSecretFingerprint()
+	}
+	caller := getCaller(ctx)
+	return caller != "" && len(backup.Tokens) > 0 && !slices.ContainsFunc(backup.Tokens, func(saved *token) bool { return saved != nil && saved.Hash == caller })
 }
 
 var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)

@@ -213,11 +213,12 @@ func (r *Registry) GetLadders() (ladders []*media.NamedLadder) {
 	return ladders
 }
 
-// planLadderRestore returns the steps that must precede those of the channels.
-func (r *Registry) planLadderRestore(ladders []Ladder) ([]func(*restoration), error) {
-	steps, err := r.mirror.ladders.planRestore(r, "ladders", ladders)
-	for index := 0; index < len(ladders) && err == nil; index++ {
-		err = r.checkLowestRendition(ladders[index])
+// ListOversizedLadders returns the ladders of a restored backup that PutLadder would refuse for their lowest rendition.
+func (r *Registry) ListOversizedLadders(backup Backup) (names []string) {
+	for _, ladder := range backup.Ladders {
+		if r.checkLowestRendition(ladder) != nil {
+			names = append(names, ladder.Name)
+		}
 	}
-	return steps, err
+	return names
 }

@@ -105,7 +105,7 @@ type mirror struct {
 	mutex         sync.RWMutex
 	revisions     map[string]int64 // By key; nil until the first snapshot.
 	changed       chan struct{}    // Closed and replaced after each change.
-	accessChanged chan struct{}    // Likewise, but only if a pool or an admin or join token changed.
+	accessChanged chan struct{}    // Likewise, but only if a pool, a revocation or an admin or join token changed.
 }
 
 func newMirror(logger *slog.Logger) *mirror {
@@ -118,6 +118,11 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.settings.prefix, m.settings.kind = settingsPrefix+"overrides/", "settings"
 	m.ladders.prefix, m.ladders.kind = settingsPrefix+"ladders/", "ladder"
 	m.signingKeys.prefix, m.signingKeys.complete = settingsPrefix+"signing-keys/", decodeSigningKey
+	m.signingKeys.onChange = func(_, current *signingKeyRecord) {
+		if current != nil && !current.RevokedAt.IsZero() {
+			broadcastSignal(&m.accessChanged)
+		}
+	}
 	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
 	m.revocations.prefix, m.revocations.onChange = settingsPrefix+"revocations/", func(_, _ *Revocation) { broadcastSignal(&m.accessChanged) }
 	m.seeding.prefix, m.viewerPages.prefix = settingsPrefix+"seeding/", settingsPrefix+"viewers/"

@@ -64,6 +64,8 @@ type Options struct {
 	IsStoreFull func() bool
 	// ValidateSettings, if set, checks the keys and values of an update.
 	ValidateSettings func(Settings) error
+	// ResolveSettings, if set, returns the values in effect under overrides, by key. Each is comparable.
+	ResolveSettings func(overrides Settings) map[string]any
 	// HasArchive says that channels may be recorded.
 	HasArchive bool
 }

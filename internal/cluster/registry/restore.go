@@ -26,6 +26,8 @@ type RestoreOptions struct {
 	// RevivesDeleted creates deleted channels again, with their old keys. Otherwise a channel that has a tombstone
 	// is skipped, and one whose tombstone may have expired is a conflict.
 	RevivesDeleted bool
+	// ReplacesOriginal is the operator's confirmation that the backup's cluster no longer runs. The registry ignores it.
+	ReplacesOriginal bool
 }
 
 // RestoreResult counts the channels, pools and tokens of a backup by what happened to them.
@@ -50,12 +52,14 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	settingsSteps, err := r.planSettingsRestore(backup.Settings)
+	// The plan of the settings depends on the current ones.
+	settingsSteps, err := readCurrent(ctx, r, func() ([]func(*restoration), error) { return r.planSettingsRestore(backup) })
 	if err != nil {
 		return RestoreResult{}, err
 	}
 	steps = append(steps, settingsSteps...)
-	ladderSteps, err := r.planLadderRestore(backup.Ladders)
+	// Ladders precede their channels. Like a running cluster, a restored one keeps a ladder whatever the default one has become.
+	ladderSteps, err := r.mirror.ladders.planRestore(r, "ladders", backup.Ladders)
 	if err != nil {
 		return RestoreResult{}, err
 	}

@@ -24,7 +24,7 @@ type Revocation struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
-// Revocations is keyed by token ID. A copy beside the token files outlasts the loss of the store.
+// Revocations is keyed by the ID of a token or a signing key. A copy beside the token files outlasts the loss of the store.
 type Revocations map[string]Revocation
 
 // IsValid reports whether the revocations allow the token secret.
@@ -46,7 +46,7 @@ func (r Revocations) Merge(additions Revocations) Revocations {
 	return r
 }
 
-// GetRevocations returns the revoked and the expiring tokens, from memory. It omits read tokens, which no seed has,
+// GetRevocations returns the revoked signing keys, and the revoked and the expiring tokens, from memory. It omits read tokens, which no seed has,
 // and of which a site may create one for each visit.
 func (r *Registry) GetRevocations() Revocations {
 	revocations := Revocations{}
@@ -58,23 +58,58 @@ func (r *Registry) GetRevocations() Revocations {
 			revocations[record.ID] = revocation
 		}
 	}
+	for key := range r.mirror.signingKeys.iterate() {
+		if !key.RevokedAt.IsZero() && IsRevocationID(key.ID) {
+			revocations[key.ID] = Revocation{RevokedAt: key.RevokedAt}
+		}
+	}
 	return revocations
 }
 
+// IsRevocationID reports whether Revocations may have id. Only an edited backup gives a signing key another kind of ID.
+func IsRevocationID(id string) bool { return tokenIDPattern.MatchString(id) }
+
 var tokenIDPattern = regexp.MustCompile(fmt.Sprintf(`^[0-9a-f]{%d}$`, tokenIDLength))
 
-// AddRevocations revokes the tokens that have a RevokedAt in revocations, also those that a seed or a restore adds later.
+// AddRevocations revokes the tokens and signing keys that have a RevokedAt in revocations, also those that a seed or a restore adds
+// later. Like RevokeToken, it refuses to revoke the last admin token that never expires.
 func (r *Registry) AddRevocations(ctx context.Context, revocations Revocations) error {
-	for id := range revocations {
-		if !tokenIDPattern.MatchString(id) { // It is not quoted, because a user may have passed the secret.
+	if err := revocations.validate(); err != nil {
+		return err
+	}
+	_, err := readCurrent(ctx, r, func() (any, error) { return nil, newDraft(r.mirror).checkAdminRemains(revocations) })
+	if err != nil {
+		return err
+	}
+	return r.storeRevocations(ctx, revocations, func(d *draft) error { return d.checkAdminRemains(revocations) })
+}
+
+func (r Revocations) validate() error {
+	for id := range r {
+		if !IsRevocationID(id) { // It is not quoted, because a user may have passed the secret.
 			return fmt.Errorf("%w: revocations has a key that is no token ID, expected %d hex digits", ErrInvalidArgument, tokenIDLength)
 		}
 	}
-	return r.storeRevocations(ctx, revocations)
+	return nil
 }
 
-// storeRevocations first stores the unknown IDs, which putToken reads. Tokens that were stored before that are in the second listing.
-func (r *Registry) storeRevocations(ctx context.Context, revocations Revocations) error {
+// checkAdminRemains refuses revocations that include every admin token without expiry.
+func (d *draft) checkAdminRemains(revocations Revocations) (err error) {
+	for mirrored := range d.adminTokens.iterate() {
+		switch {
+		case !mirrored.isPermanentAdmin() || !d.tokens.getDrafted(d, mirrored.Hash).isPermanentAdmin():
+		case revocations[mirrored.ID].RevokedAt.IsZero():
+			return nil
+		default:
+			err = fmt.Errorf("%w: revocations has token %s, and leaves no admin token without expiry; create another first", ErrConflict, mirrored.ID)
+		}
+	}
+	return err
+}
+
+// storeRevocations first stores the unknown IDs, which putToken and putSigningKey read. What was stored before that is in the
+// second listing. check, unless nil, may refuse the revocation of a token.
+func (r *Registry) storeRevocations(ctx context.Context, revocations Revocations, check func(*draft) error) error {
 	revoked := maps.Clone(revocations)
 	if maps.DeleteFunc(revoked, func(_ string, revocation Revocation) bool { return revocation.RevokedAt.IsZero() }); len(revoked) == 0 {
 		return nil
@@ -99,13 +134,30 @@ func (r *Registry) storeRevocations(ctx context.Context, revocations Revocations
 	if records, err = listTokens(); err != nil {
 		return err
 	}
+	keys := slices.DeleteFunc(r.mirror.listSigningKeys(), func(key SigningKey) bool { return !key.RevokedAt.IsZero() || revoked[key.ID].RevokedAt.IsZero() })
+	if err := commitEach(ctx, r, keys, func(d *draft, key SigningKey) { d.revokeSigningKey(key.ID, revoked[key.ID].RevokedAt) }); err != nil {
+		return err
+	}
 	records = slices.DeleteFunc(records, func(record *token) bool { return !record.RevokedAt.IsZero() || revoked[record.ID].RevokedAt.IsZero() })
 	// The caller's own token may be among them, and its revocation must not stop the others.
-	return commitEach(context.WithValue(ctx, callerKey{}, ""), r, records, func(d *draft, listed *token) {
-		record := *cmp.Or(d.tokens.getDrafted(d, listed.Hash), listed)
-		record.RevokedAt = cmp.Or(record.RevokedAt, revoked[record.ID].RevokedAt)
-		d.putToken(record)
-	})
+	for batch := range slices.Chunk(records, maxBatchKeyCount/2) {
+		if _, err := commitWrite(context.WithValue(ctx, callerKey{}, ""), r, 2*len(batch), func(d *draft) (any, error) {
+			if check != nil {
+				if err := check(d); err != nil {
+					return nil, err
+				}
+			}
+			for _, listed := range batch {
+				record := *cmp.Or(d.tokens.getDrafted(d, listed.Hash), listed)
+				record.RevokedAt = cmp.Or(record.RevokedAt, revoked[record.ID].RevokedAt)
+				d.putToken(record)
+			}
+			return nil, nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // commitEach commits in batches. mutate writes at most two keys.

@@ -4,6 +4,7 @@ package registry
 // only from files that have their revocations beside them: a server's, or else the operator's.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,14 +98,14 @@ func (r *Registry) AddSeed(ctx context.Context, seed Seed) error {
 	if seed.AdminToken == "" {
 		return fmt.Errorf("%w: admin_token is required", ErrInvalidArgument)
 	}
-	if err := seed.validate(); err != nil {
+	if err := cmp.Or(seed.validate(), seed.Revocations.validate()); err != nil {
 		return err
 	}
 	// The current state is read first: a write's conditions cover only the keys that it read, not a token that the mirror lacks.
 	if _, err := readCurrent(ctx, r, func() (any, error) { return nil, newDraft(r.mirror).checkSeedIsAccepted() }); err != nil {
 		return err
 	}
-	if err := r.AddRevocations(ctx, seed.Revocations); err != nil {
+	if err := r.storeRevocations(ctx, seed.Revocations, nil); err != nil {
 		return err
 	}
 	_, err := commitWrite(ctx, r, maxSeedKeyCount, func(d *draft) (any, error) {
@@ -144,7 +145,7 @@ func (d *draft) addConfiguredToken(record token, mayBeStale bool) {
 }
 
 func (r *Registry) storeConfiguredTokens(ctx context.Context, records []token) error {
-	if err := r.storeRevocations(ctx, r.options.Seed.Revocations); err != nil {
+	if err := r.storeRevocations(ctx, r.options.Seed.Revocations, nil); err != nil {
 		return err
 	}
 	_, err := commitWrite(ctx, r, maxSeedKeyCount, func(d *draft) (any, error) {

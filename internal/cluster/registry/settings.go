@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strconv"
 )
 
 // DefaultSetting is the value in an update that restores a key's value in the servers' configuration.
 const DefaultSetting = "default"
+
+// RetentionDaysKey is the setting that a backup carries also without an override.
+const RetentionDaysKey = "archive.retention_days"
 
 // settingsName is the only record of its collection, so one version covers all keys.
 const settingsName = "of the cluster"
@@ -68,18 +72,46 @@ func (s Settings) removeDefaults() Settings {
 	return s
 }
 
+// resolveSetting returns the value of key in effect under overrides, or nil.
+func (r *Registry) resolveSetting(overrides Settings, key string) any {
+	if r.options.ResolveSettings != nil {
+		return r.options.ResolveSettings(overrides)[key]
+	} else if value, exists := overrides[key]; exists {
+		return value
+	}
+	return nil
+}
+
+func (r *Registry) getRetentionDays(overrides Settings) (days int, isKnown bool) {
+	days, isKnown = r.resolveSetting(overrides, RetentionDaysKey).(int)
+	return days, isKnown
+}
+
 // planSettingsRestore returns the steps that restore a backup's settings. Like an update, they keep the other keys.
-func (r *Registry) planSettingsRestore(saved Settings) (steps []func(*restoration), _ error) {
+// A retention from the original's configuration file is among them if this cluster's is shorter.
+func (r *Registry) planSettingsRestore(backup Backup) (steps []func(*restoration), _ error) {
+	saved := Settings{}
+	maps.Copy(saved, backup.Settings)
+	savedDays, isOverridden := backup.RetentionDays, saved[RetentionDaysKey] != ""
+	if days, _ := r.getRetentionDays(r.GetSettings().Value); savedDays != nil && !isOverridden && days != 0 && (*savedDays <= 0 || *savedDays > days) {
+		saved[RetentionDaysKey] = strconv.Itoa(*savedDays)
+	}
 	if len(saved) == 0 {
 		return nil, nil
 	} else if err := r.checkSettings(saved); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
-	for key, value := range maps.Clone(saved).removeDefaults() {
+	for key, value := range saved.removeDefaults() {
 		steps = append(steps, func(s *restoration) {
 			settings := s.copySettings()
-			if existing, exists := settings[key]; s.decideWrite("setting "+key, exists, existing == value) {
-				settings[key] = value
+			_, hasOverride := settings[key]
+			previous := r.resolveSetting(settings, key)
+			settings[key] = value
+			// In a cluster in use, the operator has also chosen a value that no override sets.
+			exists, isEqual := hasOverride || !s.isUnused, previous == r.resolveSetting(settings, key)
+			if exists && isEqual && !hasOverride {
+				s.result.Unchanged++
+			} else if s.decideWrite("setting "+key, exists, isEqual) {
 				_, _ = s.settings.putValue(s.draft, settings, Precondition{}, "") // Only a precondition can fail.
 			}
 		})

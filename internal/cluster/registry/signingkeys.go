@@ -93,6 +93,9 @@ func (r *Registry) CreateSigningKey(ctx context.Context, publicKey, description 
 
 // putSigningKey makes key the newest.
 func (d *draft) putSigningKey(key SigningKey) {
+	if revocation := d.revocations.getDrafted(d, key.ID); revocation != nil && key.RevokedAt.IsZero() {
+		key.RevokedAt = revocation.RevokedAt
+	}
 	d.lastKeyStamp = d.createStamp(d.lastKeyStamp, "")
 	d.signingKeys.putDrafted(d, key.ID, signingKeyRecord{SigningKey: key, versionStamp: d.lastKeyStamp})
 }
@@ -103,16 +106,22 @@ func (r *Registry) RevokeSigningKey(ctx context.Context, id string) error {
 		return err
 	}
 	_, err := commitWrite(ctx, r, 1, func(d *draft) (any, error) {
-		stored := d.signingKeys.getDrafted(d, id)
-		if stored == nil {
+		if !d.revokeSigningKey(id, time.Now().UTC().Truncate(time.Second)) {
 			return nil, fmt.Errorf("signing key %q %w", id, ErrNotFound)
 		}
-		revoked := *stored
-		revoked.RevokedAt = cmp.Or(revoked.RevokedAt, time.Now().UTC().Truncate(time.Second))
-		d.signingKeys.putDrafted(d, id, revoked)
 		return nil, nil
 	})
 	return err
+}
+
+func (d *draft) revokeSigningKey(id string, revokedAt time.Time) (exists bool) {
+	stored := d.signingKeys.getDrafted(d, id)
+	if stored != nil {
+		revoked := *stored
+		revoked.RevokedAt = cmp.Or(revoked.RevokedAt, revokedAt)
+		d.signingKeys.putDrafted(d, id, revoked)
+	}
+	return stored != nil
 }
 
 // ListSigningKeys returns all keys, oldest first.

@@ -19,7 +19,8 @@ import (
 const (
 	defaultRoundsPerPixel = 1
 	maxRoundsPerPixel     = 1000
-	maxDecodeCost         = 10
+	// MaxDecodeCost bounds Options.DecodeCost.
+	MaxDecodeCost = 10
 	// roundsPerCheck is the computation between two checks for cancellation: about 2 ms.
 	roundsPerCheck = 1 << 20
 )
@@ -46,8 +47,8 @@ func New(options Options) (*Encoder, error) {
 	if options.RoundsPerPixel < 0 || options.RoundsPerPixel > maxRoundsPerPixel {
 		return nil, fmt.Errorf("rounds_per_pixel is %d, expected 0 to %d", options.RoundsPerPixel, maxRoundsPerPixel)
 	}
-	if !(options.DecodeCost >= 0 && options.DecodeCost <= maxDecodeCost) {
-		return nil, fmt.Errorf("decode_cost is %v, expected 0 to %d", options.DecodeCost, maxDecodeCost)
+	if !(options.DecodeCost >= 0 && options.DecodeCost <= MaxDecodeCost) {
+		return nil, fmt.Errorf("decode_cost is %v, expected 0 to %d", options.DecodeCost, MaxDecodeCost)
 	}
 	return &Encoder{
 		decodeCost:     options.DecodeCost,

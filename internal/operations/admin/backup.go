@@ -2,41 +2,201 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/usage"
 )
+
+const (
+	backupPattern  = "GET /v1/backup"
+	restorePattern = "POST /v1/restore"
+	webhookURLKey  = "webhook.url"
+)
+
+// catalogBackup lets backupFile embed two types of one name.
+type catalogBackup = archive.Backup
+
+// backupFile is the body of GET /v1/backup and POST /v1/restore.
+type backupFile struct {
+	registry.Backup
+	catalogBackup
+	Usage []usage.Day `json:"usage,omitempty"`
+}
+
+// RestoreResult counts a backup's entries by what happened to them. Usage is not counted.
+type RestoreResult struct {
+	registry.RestoreResult
+	// Recordings is the part of the counts that is for recordings, clips and evidence.
+	Recordings registry.RestoreResult `json:"recordings,omitzero"`
+	// Warnings say what was not restored, or differs from the original, and what to do about it.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+func (r *RestoreResult) addRecordings(counts registry.RestoreResult) {
+	for _, total := range []*registry.RestoreResult{&r.RestoreResult, &r.Recordings} {
+		total.Created, total.Unchanged = total.Created+counts.Created, total.Unchanged+counts.Unchanged
+		total.Skipped, total.Overwritten = total.Skipped+counts.Skipped, total.Overwritten+counts.Overwritten
+	}
+}
+
+func (r *RestoreResult) warnIf(condition bool, format string, arguments ...any) {
+	if condition {
+		r.Warnings = append(r.Warnings, fmt.Sprintf(format, arguments...))
+	}
+}
 
 func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 	backup, err := h.registry.CreateBackup(r.Context())
 	file := backupFile{Backup: backup}
 	if err == nil && h.archive != nil {
-		file.Recordings, err = h.archive.CreateBackup(r.Context())
+		file.catalogBackup, err = h.archive.CreateBackup(r.Context())
+	}
+	if !h.registry.HasBackupExtensions() {
+		file.Deleted, file.Unfinished = nil, nil
+	} else if err == nil && h.lenders != nil {
+		pools := make([]string, len(backup.Pools))
+		for index, pool := range backup.Pools {
+			pools[index] = pool.Name
+		}
+		file.Usage, err = h.lenders.CreateBackup(r.Context(), pools)
 	}
 	return http.StatusOK, file, err
 }
 
+// validateLists checks what a client may send in several requests.
+func (f *backupFile) validateLists() error {
+	if err := usage.ValidateBackup(f.Usage); err != nil {
+		return fmt.Errorf("%w: %w", registry.ErrInvalidArgument, err)
+	}
+	return f.Validate()
+}
+
+func parseRestoreOptions(r *http.Request) (options registry.RestoreOptions, _ error) {
+	options.OnConflict = cmp.Or(registry.ConflictPolicy(r.URL.Query().Get("on_conflict")), registry.ConflictFail)
+	skipsDeleted, skipErr := parseFlag(r, "skip_deleted")
+	options.RevivesDeleted = r.URL.Query().Has("skip_deleted") && !skipsDeleted
+	replacesOriginal, replaceErr := parseFlag(r, "replaces_original")
+	options.ReplacesOriginal = replacesOriginal
+	return options, cmp.Or(skipErr, replaceErr)
+}
+
 func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
+	ctx := r.Context()
 	backup, err := decodeBody[backupFile](r, maxBulkBodySize)
 	if err == nil {
-		err = archive.ValidateBackup(backup.Recordings)
+		err = backup.validateLists()
 	}
 	if err != nil {
 		return 0, nil, err
 	}
-	options := registry.RestoreOptions{OnConflict: cmp.Or(registry.ConflictPolicy(r.URL.Query().Get("on_conflict")), registry.ConflictFail)}
-	skipsDeleted, err := parseFlag(r, "skip_deleted")
+	options, err := parseRestoreOptions(r)
+	if err == nil && h.archive != nil {
+		if err = h.archive.CheckBackup(ctx, backup.catalogBackup); errors.Is(err, archive.ErrConflict) && options.OnConflict == registry.ConflictSkip {
+			err = nil
+		}
+	}
 	if err != nil {
 		return 0, nil, err
 	}
-	options.RevivesDeleted = r.URL.Query().Has("skip_deleted") && !skipsDeleted
-	result, err := h.registry.Restore(r.Context(), backup.Backup, options)
-	if err == nil && len(backup.Recordings) > 0 {
-		err = h.restoreRecordings(r.Context(), &backup, &result)
+	var result RestoreResult
+	if h.registry.HasOtherSecrets(ctx, backup.Backup) {
+		result.warnIf(len(backup.Channels) > 0, "The backup is from a cluster with other secrets. Unless cluster.secret is the same, every SRT passphrase has changed. "+
+			"To keep them, restart the servers with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
+		if backup.Settings[webhookURLKey] != "" && !options.ReplacesOriginal {
+			delete(backup.Settings, webhookURLKey)
+			result.warnIf(true, "The setting %s was not restored, so that a rehearsal sends no event to the original's receiver. Restore with --replace-original, or set it.", webhookURLKey)
+		}
 	}
-	if err == nil {
-		h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped)
+	if result.RestoreResult, err = h.registry.Restore(ctx, backup.Backup, options); err != nil {
+		return 0, nil, err
 	}
-	return http.StatusOK, result, err
+	ladderNames := h.registry.ListOversizedLadders(backup.Backup)
+	result.warnIf(len(ladderNames) > 0, "The lowest rendition of the ladders %q is larger than the default ladder's, and is never shed. 'sparecast ladder put' can reduce it.", ladderNames)
+	if h.archive != nil {
+		err = h.restoreRecordings(ctx, &backup, options, &result)
+	}
+	if err == nil && h.lenders != nil {
+		err = h.lenders.RestoreBackup(ctx, backup.Usage)
+	}
+	if err != nil {
+		return 0, nil, fmt.Errorf("the channels are restored, but not all recordings and usage; a repeated restore continues: %w", err)
+	}
+	isEarlierFormat := len(backup.Tokens) > 0 && backup.SecretFingerprint == "" && h.lenders != nil
+	result.warnIf(isEarlierFormat && result.Created > 0, "The backup has an earlier release's format. It lacks the pools' usage, and an archive.retention_days that a configuration file had set.")
+	h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped,
+		"replaces_original", options.ReplacesOriginal, "warnings", result.Warnings)
+	return http.StatusOK, result, nil
+}
+
+// restoreRecordings skips those of a channel that has another stream key than in the backup. It may be another broadcaster's, and public.
+func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, options registry.RestoreOptions, result *RestoreResult) error {
+	keyHashes, archiveOptions := map[string]string{}, archive.RestoreOptions{ChannelIDs: map[string]channel.ID{}, RevivesDeleted: options.RevivesDeleted}
+	for _, saved := range backup.Channels {
+		keyHashes[saved.Name], archiveOptions.CreatedAt = saved.KeyHash, backup.CreatedAt // A backup without channels supersedes none.
+	}
+	err := h.registry.VisitChannels(ctx, func(c channel.Channel) {
+		if c.KeyHash == keyHashes[c.Name] {
+			archiveOptions.ChannelIDs[c.Name] = c.ID
+		}
+	})
+	if err != nil {
+		return err
+	}
+	counts, err := h.archive.RestoreBackup(ctx, backup.catalogBackup, archiveOptions)
+	if err == nil && options.ReplacesOriginal {
+		err = h.archive.ConfirmReplacement(ctx)
+	}
+	result.addRecordings(registry.RestoreResult{
+		Created: counts.Created, Unchanged: counts.Unchanged, Overwritten: counts.Restricted,
+		Skipped: counts.Deleted + counts.WithoutChannel + counts.WithoutFiles + counts.Superseded,
+	})
+	result.warnIf(counts.WithoutChannel > 0, "Recordings were skipped because their channel is missing, was deleted, or has another stream key than in the backup.")
+	result.warnIf(counts.WithoutFiles > 0, "Recordings were skipped because the archive lacks their files. They were purged or still in the spool, or archive.url is not the original's.")
+	result.warnIf(counts.Superseded > 0, "Recordings were skipped because a newer backup that was restored lacks them, so they may have been deleted. --revive adds them.")
+	result.warnIf(counts.Created > 0 && !options.ReplacesOriginal, "%s", replacementAdvice)
+	result.warnIf(counts.Unfinished > 0,
+		"%d recordings were in progress at the backup, which cannot restore them. A later backup has those that have ended.", counts.Unfinished)
+	if h.resolveSettings != nil && backup.RetentionDays != nil {
+		days := h.resolveSettings(h.registry.GetSettings().Value)[registry.RetentionDaysKey]
+		result.warnIf(days != *backup.RetentionDays, "%s is %v, and was %d in the original.", registry.RetentionDaysKey, days, *backup.RetentionDays)
+	}
+	return err
+}
+
+// replacementAdvice is in the result of a restore, and in the status.
+const replacementAdvice = "No restored recording is purged, even if it expires or is deleted, because the original cluster may still use its files. " +
+	"If this cluster replaces the original, check archive.retention_days and run 'sparecast restore --replace-original'."
+
+func (h *Handler) listOrphans(r *http.Request) (int, any, error) {
+	if h.archive == nil {
+		return http.StatusOK, archive.OrphanPage{Directories: []string{}}, nil
+	}
+	if err := h.registry.ConfirmCaller(r.Context()); err != nil {
+		return 0, nil, err
+	}
+	page, err := h.archive.ListOrphans(r.Context(), r.URL.Query().Get("after"))
+	return http.StatusOK, page, err
+}
+
+// checkPurges reports what delays purges, which all servers share.
+func (d *diagnosis) checkPurges() {
+	for _, server := range d.Servers {
+		if server.Archive == nil {
+			continue
+		}
+		if server.Archive.AwaitsReplacement {
+			d.addProblem(SeverityInfo, "Restored recordings are kept", "%s", replacementAdvice)
+		}
+		if at := server.Archive.ShorterRetentionAt; !at.IsZero() {
+			d.addProblem(SeverityInfo, "Recordings will be purged", "From %s on, recordings older than archive.retention_days are purged. Raise it before then to keep them.", at.Format(time.RFC3339))
+		}
+		return
+	}
 }

@@ -106,19 +106,13 @@ func (c *Client) RevokeToken(ctx context.Context, id string) error {
 
 // CreateBackup returns an encoded registry.Backup, so that a client of another version drops no field.
 func (c *Client) CreateBackup(ctx context.Context) (json.RawMessage, error) {
-	return callAPI[json.RawMessage](ctx, c, request{method: http.MethodGet, path: "/v1/backup"})
+	return callAPI[json.RawMessage](ctx, c, request{method: http.MethodGet, path: "/v1/backup", timeout: bulkTimeout})
 }
 
 // AddRevocations revokes tokens, also those that a later restore adds.
 func (c *Client) AddRevocations(ctx context.Context, revocations registry.Revocations) error {
 	_, err := c.sendRequest(ctx, request{method: http.MethodPost, path: "/v1/revocations", body: RevocationList{revocations}, timeout: bulkTimeout})
 	return err
-}
-
-// RestoreBackup restores the result of CreateBackup.
-func (c *Client) RestoreBackup(ctx context.Context, backup []byte, options registry.RestoreOptions) (registry.RestoreResult, error) {
-	query := url.Values{"on_conflict": {string(options.OnConflict)}, "skip_deleted": {strconv.FormatBool(!options.RevivesDeleted)}}
-	return callAPI[registry.RestoreResult](ctx, c, request{method: http.MethodPost, path: "/v1/restore?" + query.Encode(), body: backup, timeout: bulkTimeout})
 }
 
 // GetStatus returns the cluster's status.

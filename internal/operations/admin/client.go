@@ -60,7 +60,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 type request struct {
 	method, path string
 	body         any           // A []byte is sent unchanged.
-	timeout      time.Duration // Of the first attempt.
+	timeout      time.Duration // Of the first attempt, since its last byte was sent or received.
 	header       http.Header
 }
 
@@ -123,11 +123,18 @@ func (c *Client) sendToServer(ctx context.Context, baseURL string, r request, bo
 }
 
 func (c *Client) sendAttempt(ctx context.Context, baseURL string, r request, body []byte, round int) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, defaultTimeout)<<round)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := cmp.Or(r.timeout, defaultTimeout) << round
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	resetTimer := func() { timer.Reset(timeout) }
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(body))
 	if err != nil {
 		return reply{}, err
+	}
+	if len(body) > progressWriteSize { // net/http sends any other reader in a packet of its own.
+		httpRequest.Body = progressReader{httpRequest.Body, resetTimer}
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	httpRequest.Header.Set("Content-Type", "application/json")
@@ -141,6 +148,6 @@ func (c *Client) sendAttempt(ctx context.Context, baseURL string, r request, bod
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return received, httpapi.ReadError(response)
 	}
-	received.body, err = io.ReadAll(response.Body)
+	received.body, err = io.ReadAll(progressReader{response.Body, resetTimer})
 	return received, err
 }

@@ -44,6 +44,8 @@ func writeConditionally[Response any](ctx context.Context, c *Client, readPath s
 		}
 		received, err := c.sendRequest(ctx, write.request)
 		switch {
+		case httpapi.GetErrorStatus(err) == http.StatusNotFound && write.method == http.MethodDelete && exists && received.isRetry:
+			return none, nil // The response to the deletion was lost.
 		case httpapi.GetErrorStatus(err) != http.StatusPreconditionFailed:
 			return decodeReply[Response](received, err)
 		case received.isRetry:

@@ -117,11 +117,15 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"POST /v1/revocations":                        h.addRevocations,
 		"GET /v1/settings":                            h.getSettings,
 		"PUT /v1/settings":                            h.putSettings,
-		"GET /v1/backup":                              h.createBackup,
-		"POST /v1/restore":                            h.restoreBackup,
+		"GET /v1/archive/orphans":                     h.listOrphans,
+		backupPattern:                                 h.createBackup,
+		restorePattern:                                h.restoreBackup,
 	} {
 		handle := h.requireRole(pattern, func(w http.ResponseWriter, r *http.Request) {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
+			if pattern == backupPattern || pattern == restorePattern {
+				w = extendDeadlines(w, r)
+			}
 			if err := validateQuery(r, writeParameters[pattern]); err != nil {
 				WriteError(w, err)
 				return

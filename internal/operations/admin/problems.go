@@ -40,6 +40,7 @@ func (s Status) Diagnose() []Problem {
 	d.checkMetadata()
 	d.checkServers()
 	d.checkArchive()
+	d.checkPurges()
 	d.checkCertificates()
 	d.checkSettings()
 	if s.HasQuorum && !s.IsStarting { // Otherwise these figures are outdated or absent.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -135,31 +134,6 @@ func (e *exportWriter) Write(data []byte) (int, error) {
 	}
 	_ = http.NewResponseController(e.response).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
 	return e.response.Write(data)
-}
-
-// backupFile is the body of GET /v1/backup and POST /v1/restore.
-type backupFile struct {
-	registry.Backup
-	Recordings []*catalog.Item `json:"recordings,omitempty"`
-}
-
-// restoreRecordings skips those of a channel that has another stream key than in the backup. It may be another broadcaster's, and public.
-func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, result *registry.RestoreResult) error {
-	items, keyHashes, channelIDs := backup.Recordings, map[string]string{}, map[string]channel.ID{}
-	for _, saved := range backup.Channels {
-		keyHashes[saved.Name] = saved.KeyHash
-	}
-	err := h.registry.VisitChannels(ctx, func(c channel.Channel) {
-		if c.KeyHash == keyHashes[c.Name] {
-			channelIDs[c.Name] = c.ID
-		}
-	})
-	if err != nil {
-		return err
-	}
-	createdCount, unchangedCount, err := h.archive.RestoreBackup(ctx, items, channelIDs)
-	result.Created, result.Unchanged, result.Skipped = result.Created+createdCount, result.Unchanged+unchangedCount, result.Skipped+len(items)-createdCount-unchangedCount
-	return err
 }
 
 // ListRecordings returns a page of a channel's recordings, clips or evidence, newest first. limit may be 0.

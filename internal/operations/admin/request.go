@@ -20,7 +20,7 @@ var errBodyTimeout = errors.New("request body arrived too slowly")
 // writeParameters has the query parameters of the routes that write, by pattern.
 var writeParameters = map[string][]string{
 	"PUT /v1/channels/{channel}": {"must_exist"},
-	"POST /v1/restore":           {"on_conflict", "skip_deleted"},
+	restorePattern:               {"on_conflict", "skip_deleted", "replaces_original"},
 }
 
 // validateQuery rejects a malformed parameter, which URL.Query would omit, and a write's parameter that is not in knownNames.

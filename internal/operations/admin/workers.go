@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/usage"
 	"github.com/pocket-arena/sparecast/internal/scheduling/lending"
 )
 
@@ -21,6 +22,8 @@ type Lenders interface {
 	// CollectWorkers returns the page of each server that has answered, by its name.
 	CollectWorkers(ctx context.Context, query lending.WorkerQuery) (pages map[string]lending.WorkerPage, missingServers []string)
 	ReadUsage(ctx context.Context, pool string, from, to time.Time) (lending.CoreSeconds, error)
+	CreateBackup(ctx context.Context, pools []string) ([]usage.Day, error)
+	RestoreBackup(ctx context.Context, days []usage.Day) error
 }
 
 // WorkerList is the response of GET /v1/workers.

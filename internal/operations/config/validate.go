@@ -10,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -56,6 +57,8 @@ func (c Config) Validate() error {
 func (c Config) validateLiveKeys() error {
 	v := &validator{errs: []error{c.LatencyMode.Validate()}}
 	requireRange(v, "encoder.synthetic.rounds_per_pixel", c.Encoder.Synthetic.RoundsPerPixel, 1, 1000)
+	decodeCost := c.Encoder.Synthetic.DecodeCost
+	v.require(decodeCost >= 0 && decodeCost <= synthetic.MaxDecodeCost, "encoder.synthetic.decode_cost is %v, expected 0 to %d", decodeCost, synthetic.MaxDecodeCost)
 	presetErr := c.Encoder.FFmpeg.Validate()
 	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)
 	requireRange(v, "retention", c.Retention, time.Second, 24*time.Hour)

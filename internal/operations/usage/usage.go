@@ -27,6 +27,7 @@ import (
 
 const (
 	// keyPrefix + POOL has the records "/servers/NAME" with recent spans, and "/days/DATE" with all older ones.
+	// "/sources/DATE/SOURCE" has what other clusters recorded, from their backups.
 	keyPrefix = "v1/usage/"
 	// Interval is the length of a new span, and what a crash loses.
 	Interval = 5 * time.Second
@@ -182,7 +183,8 @@ func (l *Ledger) storeBatch(ctx context.Context, pool string, batch record) erro
 		putRecord(&transaction, dayKey, record{Spans: mergeSpans(append(day.Spans, spans...), now)})
 		// One new day ends one old one, so a clock that has jumped does not erase the history.
 		if oldKey := formatDayKey(pool, time.Unix(spans[0].Start, 0).Add(-Retention)); day.Spans == nil && spansByKey[oldKey] == nil {
-			transaction.Deletes = append(transaction.Deletes, kv.Range{Start: oldKey})
+			restored := formatRestoredKey(pool, time.Unix(spans[0].Start, 0).Add(-Retention), "")
+			transaction.Deletes = append(transaction.Deletes, kv.Range{Start: oldKey}, kv.Range{Start: restored, End: restored + "\xff"})
 		}
 	}
 	results, _, err := l.options.Store.Commit(ctx, transaction)

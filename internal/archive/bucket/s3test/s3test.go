@@ -103,8 +103,16 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, "<DeleteResult></DeleteResult>")
 	case key == "":
 		fmt.Fprint(w, "<ListBucketResult>")
-		for _, key := range m.ListKeys(r.URL.Query().Get("prefix")) {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
+		query, lastDirectory := r.URL.Query(), ""
+		for _, key := range m.ListKeys(query.Get("prefix")) {
+			switch name, _, isNested := strings.Cut(strings.TrimPrefix(key, query.Get("prefix")), "/"); {
+			case key <= query.Get("start-after"):
+			case !isNested || query.Get("delimiter") == "":
+				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
+			case name != lastDirectory:
+				fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s%s/</Prefix></CommonPrefixes>", query.Get("prefix"), name)
+				lastDirectory = name
+			}
 		}
 		fmt.Fprint(w, "</ListBucketResult>")
 	default:

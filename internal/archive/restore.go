@@ -1,0 +1,230 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+const (
+	parallelRestoreChecks = 64
+	checkAttemptCount     = 3
+	// restoreChunkSize items are committed before the next are checked, so a repeated restore continues.
+	restoreChunkSize = 1000
+)
+
+// RestoreOptions say where a backup's items belong.
+type RestoreOptions struct {
+	// ChannelIDs has the channels that may get items, by name.
+	ChannelIDs map[string]channel.ID
+	// CreatedAt is that of the backup, or zero for a list to import.
+	CreatedAt time.Time
+	// RevivesDeleted also adds the items that a newer, restored backup lacks.
+	RevivesDeleted bool
+}
+
+// RestoreResult counts Backup.Recordings.
+type RestoreResult struct {
+	Created, Unchanged int
+	// Restricted items existed, and the backup has hidden them from some viewers.
+	Restricted int
+	// The other items are skipped.
+	Deleted, WithoutChannel, WithoutFiles, Superseded int
+	// Unfinished counts the entries of Backup.Unfinished that the catalog lacks.
+	Unfinished int
+}
+
+// findFiles reports for each item whether the bucket or the spool has its first page. After an error, the other results still hold.
+func (s *Service) findFiles(ctx context.Context, items []*catalog.Item) (isFound []bool, _ error) {
+	isFound = make([]bool, len(items))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelRestoreChecks)
+	for index, item := range items {
+		storedPage := slices.IndexFunc(item.Pages, func(page recording.PageRef) bool { return page.Checksum != 0 })
+		if storedPage < 0 {
+			continue
+		}
+		group.Go(func() (err error) {
+			for range checkAttemptCount {
+				err = s.storage.checkFile(ctx, formatPageKey(item, item.Pages[storedPage].Checksum))
+				if isFound[index] = err == nil; err == nil || errors.Is(err, ErrNotFound) {
+					return nil
+				}
+			}
+			return err
+		})
+	}
+	return isFound, group.Wait()
+}
+
+// CheckBackup returns ErrConflict if archive.url seems to name another archive than that of the backup's items. It changes nothing.
+func (s *Service) CheckBackup(ctx context.Context, backup Backup) error {
+	if s.options.Bucket == nil || len(backup.Recordings) == 0 {
+		return nil
+	}
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return err
+	}
+	// Evidence may be from a cluster without an archive.
+	items := slices.DeleteFunc(slices.Clone(backup.Recordings), func(item *catalog.Item) bool { return item.Kind == catalog.KindEvidence })
+	if len(items) == 0 || slices.ContainsFunc(items, func(item *catalog.Item) bool { return s.catalog.FindItem(item.ID) != nil }) {
+		return nil
+	}
+	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(b.WrittenAt, a.WrittenAt) })
+	items = items[:min(len(items), parallelRestoreChecks)]
+	isFound, err := s.findFiles(ctx, items)
+	switch {
+	case slices.Contains(isFound, true):
+		return nil
+	case err != nil:
+		return fmt.Errorf("nothing was restored, because the archive cannot be read: %w", err)
+	}
+	return fmt.Errorf("%w: the archive lacks the backup's newest %d recordings and clips, such as %s/; correct archive.url, or pass on_conflict=skip if they were purged",
+		ErrConflict, len(items), items[0].GetDirectory())
+}
+
+// computeInheritedOrder depends only on the item, so that any batches of any backups give the same order.
+func computeInheritedOrder(item *catalog.Item) int64 {
+	instant := item.WrittenAt
+	if item.Kind == catalog.KindRecording {
+		instant = item.Date
+	}
+	return math.MinInt64 + max(0, instant)
+}
+
+// holdInheritedItems precedes each write of a restore that could lead to a purge.
+func (s *Service) holdInheritedItems(ctx context.Context) error {
+	_, err := s.catalog.EditPurgeState(ctx, func(state *catalog.PurgeState) { state.AwaitsReplacement = true })
+	return err
+}
+
+// RestoreBackup adds the items of a valid backup that the catalog lacks and the archive still has. What the
+// backup or the catalog has hidden ends up hidden. After an error, the result counts what is stored.
+func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options RestoreOptions) (result RestoreResult, _ error) {
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return result, err
+	}
+	if err := s.restoreDeletions(ctx, backup.Deleted); err != nil {
+		return result, err
+	}
+	for _, ref := range backup.Unfinished {
+		if s.catalog.FindItem(ref.ID) == nil {
+			result.Unfinished++
+		}
+	}
+	isSuperseded := false
+	if !options.CreatedAt.IsZero() {
+		createdAt := options.CreatedAt.UnixNano()
+		state, err := s.catalog.EditPurgeState(ctx, func(state *catalog.PurgeState) { state.NewestBackupAt = max(state.NewestBackupAt, createdAt) })
+		if err != nil {
+			return result, err
+		}
+		isSuperseded = createdAt < state.NewestBackupAt && !options.RevivesDeleted
+	}
+	var missing, restricted []*catalog.Item
+	for _, item := range backup.Recordings {
+		item.Channel, item.State, item.Order, item.Window = options.ChannelIDs[item.ChannelName], catalog.StateReady, computeInheritedOrder(item), -1
+		switch existing := s.catalog.FindItem(item.ID); {
+		case existing != nil && !existing.IsListed():
+			result.Deleted++
+		case existing != nil && mergeRestrictions(existing, item) != existing: // Also if the channel has another key by now.
+			restricted = append(restricted, item)
+		case item.Channel == 0 || existing != nil && existing.Channel != item.Channel:
+			result.WithoutChannel++
+		case existing != nil:
+			result.Unchanged++
+		case isSuperseded:
+			result.Superseded++
+		default:
+			missing = append(missing, item)
+		}
+	}
+	if err := s.storeRestoredItems(ctx, restricted, false); err != nil {
+		return result, err
+	}
+	result.Restricted = len(restricted)
+	for chunk := range slices.Chunk(missing, restoreChunkSize) {
+		isFound, checkErr := s.findFiles(ctx, chunk)
+		var found []*catalog.Item
+		for index, item := range chunk {
+			if isFound[index] {
+				found = append(found, item)
+			}
+		}
+		if err := cmp.Or(s.storeRestoredItems(ctx, found, true), checkErr); err != nil {
+			return result, err
+		}
+		result.Created, result.WithoutFiles = result.Created+len(found), result.WithoutFiles+len(chunk)-len(found)
+	}
+	return result, nil
+}
+
+// mergeRestrictions returns current if saved hides it from no further viewer, and otherwise a changed copy.
+func mergeRestrictions(current, saved *catalog.Item) *catalog.Item {
+	if current.IsWithdrawn || !saved.IsWithdrawn {
+		return current
+	}
+	merged := *current
+	merged.IsWithdrawn = true
+	return &merged
+}
+
+func (s *Service) storeRestoredItems(ctx context.Context, items []*catalog.Item, createsItems bool) error {
+	if createsItems && len(items) > 0 {
+		if err := s.holdInheritedItems(ctx); err != nil {
+			return err
+		}
+	}
+	saved, ids := make(map[recording.ID]*catalog.Item, len(items)), make([]recording.ID, len(items))
+	for index, item := range items {
+		saved[item.ID], ids[index] = item, item.ID
+	}
+	return s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
+		if current != nil {
+			return mergeRestrictions(current, saved[id])
+		} else if createsItems {
+			return saved[id]
+		}
+		return nil
+	}, ids...)
+}
+
+// restoreDeletions stores deleted items without media, which an older backup then cannot revive. It leaves the
+// cluster's own items alone, because their deletion in a backup happened in a copy of the cluster.
+func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
+	isAffected := func(item *catalog.Item) bool { return item == nil || item.IsInherited() && item.IsListed() }
+	channelNames := map[recording.ID]string{}
+	var ids []recording.ID
+	for _, ref := range refs {
+		if isAffected(s.catalog.FindItem(ref.ID)) {
+			channelNames[ref.ID], ids = ref.ChannelName, append(ids, ref.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	if err := s.holdInheritedItems(ctx); err != nil {
+		return err
+	}
+	now := s.readClock(ctx).latest
+	return s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
+		if !isAffected(current) {
+			return current
+		}
+		deleted := *cmp.Or(current, &catalog.Item{
+			ID: id, Kind: catalog.KindEvidence, ChannelName: channelNames[id], State: catalog.StateReady, Order: -1, Window: -1, WrittenAt: now,
+		})
+		deleted.DeletedAt = now
+		return &deleted
+	}, ids...)
+}

@@ -1,0 +1,56 @@
+package admin
+
+// A backup's transfer takes as long as the operator's link needs, so it times out only while no byte moves.
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	// bodySilenceTimeout equals the listener's timeout for a whole body.
+	bodySilenceTimeout = 3 * timing.Session
+	progressWriteSize  = 64 << 10
+)
+
+// progressReader calls onProgress after each read of some bytes that is not the last.
+type progressReader struct {
+	io.ReadCloser
+	onProgress func()
+}
+
+func (p progressReader) Read(data []byte) (int, error) {
+	count, err := p.ReadCloser.Read(data)
+	if count > 0 && err == nil {
+		p.onProgress()
+	}
+	return count, err
+}
+
+// progressWriter extends the response's deadline before each piece.
+type progressWriter struct{ http.ResponseWriter }
+
+func (p progressWriter) Write(data []byte) (total int, _ error) {
+	for piece := range slices.Chunk(data, progressWriteSize) {
+		_ = http.NewResponseController(p.ResponseWriter).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
+		count, err := p.ResponseWriter.Write(piece)
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// extendDeadlines is for a request whose admin token is verified.
+func extendDeadlines(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+	controller := http.NewResponseController(w)
+	r.Body = progressReader{r.Body, func() { // Either call fails only without a connection.
+		_ = controller.SetReadDeadline(time.Now().Add(bodySilenceTimeout))
+		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout))
+	}}
+	return progressWriter{w}
+}
