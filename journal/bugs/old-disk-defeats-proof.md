@@ -19,7 +19,19 @@ Five members keep their quorum, and `init` now takes five where it can.
 | A token of the planned stop on A's disk | A copy from that stop has the token too. |
 | Ask the running servers for their revisions | It helps only if one has seen the commits and reaches C. |
 
-**What remains, by reasoning.** The third variant is still possible if that recovery needs C's vote, because B's disk is failing or C has the newest log. That takes a fourth failure.
-Closing it would need every counted member to record the recovery durably before it starts. A running server that has seen a dropped commit [restarts](revisions-after-recovery.md).
+**The fourth variant.** The third was still possible if that recovery needed C's vote, because B had failed or C had the newest log. A test with real members reproduced it.
+Now a stopped member that sees such a recovery ahead creates the empty file `revocable-demotions`, and the recovery waits until every former voter that it counts has one. While a reachable member has that file, the proof counts an unreachable learner as a voter.
+The file is removed once the member has caught up and verified its new log.
 
-**Tests.** `TestOldDiskBetweenTwoSeparatedVotersLosesNoCommit`, `TestRecoveryThatAVoterHasMissedLosesNoCommit` and `TestDocumentedRecoveries`. `TestVoterWithARepairedDiskVouchesForNoOldDisk` is an expected failure.
+| Rejected | Finding, by reasoning |
+| --- | --- |
+| B remembers the recovery in memory | A restart of B, which a repair of its disk usually needs, forgets it. |
+| The leader of the recovery calls each voter | It needs a second path for a voter that only C reaches. B's own polls show it the same plan in both cases. |
+| Never return a vote | A failing disk during another member's restart would always need an operator. |
+
+**Its cost.** Such a recovery starts one poll later. If B cannot create even an empty file, it needs `server recover`. So does the loss of C between B's record and the end of the recovery.
+
+**Limit.** `server recover` cannot reach the member that it gives up, so that member can still vouch for an old disk later. The manual requires that it stays off. A running server that has seen a dropped commit [restarts](revisions-after-recovery.md).
+
+**Tests.** `TestOldDiskBetweenTwoSeparatedVotersLosesNoCommit`, `TestRecoveryThatAVoterHasMissedLosesNoCommit`, `TestVoterThatHasMissedAReturnedVoteVouchesForNoOldDisk`, `TestRecoveryReturnsAVoteOnlyAfterTheVotersHaveRecordedThat` and `TestDocumentedRecoveries`.
+The third replaces the expected failure `TestVoterWithARepairedDiskVouchesForNoOldDisk`, whose hand-built reports could hold no record.

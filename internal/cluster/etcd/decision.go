@@ -99,7 +99,7 @@ func (rs reports) planRoles(source *report, names []string) (roles map[string]bo
 }
 
 // selectRecoverySource returns the member from whose log the group restarts, or the reason to wait.
-// With errNoProof it returns both.
+// It returns both if only the proof, or a record of the recovery, is missing.
 //
 // A committed entry was on a majority of the voters' disks, so the newest of all logs has it even if
 // a minority of those disks is empty, corrupt or old.
@@ -128,8 +128,11 @@ func (rs reports) selectRecoverySource(names []string) (*report, error) {
 	if _, err := rs.planRoles(source, names); err != nil {
 		return nil, err
 	}
-	switch missing, group := rs.listMissing(merged), rs.listGroup(source, names); {
-	case len(missing) == 0 || rs.provesCompleteness(source, group):
+	missing, group := rs.listMissing(merged), rs.listGroup(source, names)
+	switch isComplete := len(missing) == 0 || rs.provesCompleteness(source, group); {
+	case isComplete && rs.returnsVote(source, names):
+		return source, rs.checkDemotionsRevocable(source)
+	case isComplete:
 		return source, nil
 	case len(group) == 1:
 		return source, fmt.Errorf("%w: the disk of %q lists no other member, but may be an old copy; start the added members %q", errNoProof, source.Name, missing)
@@ -168,7 +171,7 @@ func (rs reports) provesCompleteness(source *report, names []string) bool {
 		isVoter := source.Settled[id]
 		delete(unconfigured, id)
 		switch {
-		case r == nil && id != 0 && !isVoter: // A commit has taken its vote away.
+		case r == nil && id != 0 && !isVoter && !rs.hasRevocableDemotions(): // A commit has taken its vote away.
 		case r == nil:
 			unreachableCount++
 		case r.Last.Index == 0 || r.IsUnreadable || r.Last.compare(source.Last) > 0:

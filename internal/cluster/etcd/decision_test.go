@@ -118,3 +118,33 @@ func TestLearnerWithStaleLeaderDoesNotBlockRecovery(t *testing.T) {
 	require.Nil(t, all.findLeader())
 	require.False(t, all.canElectLeader())
 }
+
+func TestRecoveryReturnsAVoteOnlyAfterTheVotersHaveRecordedThat(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	settled := configuration{newMemberID("a"): true, newMemberID("b"): true, newMemberID("c"): false}
+	newReports := func(modifyB func(*report), isWaiting bool) reports {
+		all := reports{}
+		for _, name := range names {
+			all[name] = &report{Name: name, State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 9}, Settled: settled, Demotions: demotionsFinal, IsWaiting: isWaiting}
+		}
+		modifyB(all["b"])
+		return all
+	}
+	_, err := newReports(func(*report) {}, false).selectRecoverySource(names)
+	require.NoError(t, err, "the two voters suffice")
+
+	fail := func(r *report) { r.HasFailed = true }
+	_, err = newReports(fail, false).selectRecoverySource(names)
+	require.ErrorContains(t, err, `"b"`)
+	require.NotErrorIs(t, err, errNoProof, "b is about to record it")
+	_, err = newReports(fail, true).selectRecoverySource(names)
+	require.ErrorIs(t, err, errNoProof, "b cannot record it")
+
+	recorded := newReports(func(r *report) { r.HasFailed, r.Demotions = true, demotionsRevocable }, false)
+	_, err = recorded.selectRecoverySource(names)
+	require.NoError(t, err)
+	delete(recorded, "c")
+	recorded["b"].HasFailed = false
+	_, err = recorded.selectRecoverySource(names)
+	require.ErrorIs(t, err, errNoProof, "a and c may have committed without b")
+}

@@ -26,6 +26,8 @@ type poller struct {
 	askedAt  map[string]time.Time // When each member last polled this one.
 	// hasUnlistedMember is set once a member with data that is not in options.Members has done so.
 	hasUnlistedMember bool
+	// hasUnlistedGroup is set once such a member was part of a running group.
+	hasUnlistedGroup bool
 }
 
 // pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
@@ -58,7 +60,7 @@ func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Du
 		if r = p.getLocalReport(); r.IsDiskHung {
 			request.From = "" // This request must not count as a sign of life.
 		}
-		request.HasLog = r.Last.Index > 0 || r.AppliedIndex > 0
+		request.HasLog, request.IsReplicating = r.Last.Index > 0 || r.AppliedIndex > 0, r.isReplicating()
 	}
 	if member.Name != p.options.Name {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -182,7 +184,7 @@ func (p *poller) recordRequest(request reportRequest) {
 	if _, isMember := p.options.findMember(request.From); isMember {
 		p.askedAt[request.From] = time.Now()
 	} else if request.HasLog {
-		p.hasUnlistedMember = true
+		p.hasUnlistedMember, p.hasUnlistedGroup = true, p.hasUnlistedGroup || request.IsReplicating
 	}
 }
 
@@ -195,6 +197,17 @@ func (p *poller) checkFounding() error {
 		return fmt.Errorf("the setting members is %q, but a member outside that list has data; correct it, and restart this server", p.options.listMemberNames())
 	case len(p.options.Members) == 1 && time.Since(p.startTime) < absenceTimeout: // With more, one of the others would have the data.
 		return errors.New("a member with data may be about to poll this one")
+	}
+	return nil
+}
+
+// checkSingleHistory fails if this member has founded a second group.
+// If its log has never had another member, the log of the one that polls it has another origin.
+func (p *poller) checkSingleHistory(hasHadOtherMembers bool) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hasUnlistedGroup && len(p.options.Members) == 1 && !hasHadOtherMembers {
+		return fmt.Errorf("the setting members is %q, but members outside that list run this cluster; correct it, and restart this server, which discards its own commits", p.options.listMemberNames())
 	}
 	return nil
 }

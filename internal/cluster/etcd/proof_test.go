@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -143,4 +144,42 @@ func TestRecoveryThatAVoterHasMissedLosesNoCommit(t *testing.T) {
 	copyDirectory(t, specs[0].Directory, old)
 	servers = startServers(t, specs[:2])
 	require.Len(t, listUntilAnswered(t, servers[0], "key/"), expectedCount)
+}
+
+// Member 1 has failed, so a recovery needs the vote of member 2. Member 1 misses it, and then meets member 0's old disk.
+func TestVoterThatHasMissedAReturnedVoteVouchesForNoOldDisk(t *testing.T) {
+	t.Parallel()
+	specs, old := createSpecs(t, 3), t.TempDir()
+	var isCutOff atomic.Bool
+	servers := []*testServer{startServer(t, specs[0]), startServer(t, specs[1], filterRequests(func(request *http.Request) error {
+		if isCutOff.Load() && (request.URL.Host == specs[0].ListenAddress || request.URL.Path == string(replaceMethod)) {
+			return context.DeadlineExceeded
+		}
+		return nil
+	})), startServer(t, specs[2])}
+	waitUntilHealthy(t, servers[0].Store)
+	servers[2].stop()
+	testenv.WaitUntil(t, testTimeout, "member 2 has no vote", func() bool { return servers[0].GetStatus().Members[2].IsLearner })
+	commitUntilApplied(t, servers[0], kvtest.NewPut("key/before", 0, "value"))
+	isCutOff.Store(true)
+	servers[1].supervisor.instance.Load().cancel(errors.New("the disk has failed"))
+	testenv.WaitUntil(t, testTimeout, "member 1 has failed", func() bool { return servers[1].supervisor.getReport().HasFailed })
+	servers[0].stop()
+	copyDirectory(t, old, specs[0].Directory)
+
+	servers[0], servers[2] = startServer(t, specs[0]), startServer(t, specs[2])
+	testenv.WaitUntil(t, testTimeout, "members 0 and 2 have resumed", servers[0].IsReady)
+	commitUntilApplied(t, servers[0], kvtest.NewPut("key/confirmed", 0, "value"))
+	for _, index := range []int{1, 0, 2} {
+		servers[index].stop()
+	}
+
+	copyDirectory(t, specs[0].Directory, old)
+	servers = startServers(t, specs[:2])
+	testenv.WaitUntil(t, testTimeout, "the members resume or ask for an operator", func() bool { return servers[0].IsReady() || servers[0].GetStatus().NeedsOperator })
+	require.False(t, servers[0].IsReady(), "the recovery has dropped a confirmed commit")
+	startServer(t, specs[2])
+	require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
+	waitUntilHealthy(t, servers[0].Store)
+	testenv.WaitUntil(t, testTimeout, "member 1 has removed its marker", func() bool { return servers[1].supervisor.disk.readDemotions() == demotionsFinal })
 }

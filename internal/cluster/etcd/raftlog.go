@@ -96,6 +96,18 @@ func readLog(directory string) (log raftLog, err error) {
 	return log, nil
 }
 
+// hasOtherServer reports whether a server other than name has ever joined.
+func (l *raftLog) hasOtherServer(name string) bool {
+	for _, members := range []configuration{l.settled, l.unsettled} {
+		for id := range members {
+			if !id.belongsTo(name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (l *raftLog) settleRole(change *raftpb.ConfChange, isCommitted bool) {
 	id, kind := memberID(change.GetNodeId()), change.GetType()
 	isSameServer := func(other memberID, _ bool) bool { return other.getServerID() == id.getServerID() }

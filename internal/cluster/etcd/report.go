@@ -26,6 +26,8 @@ type reportRequest struct {
 	From string `json:"from,omitempty"` // The name of the server that asks.
 	// HasLog is set if that server is a member with data.
 	HasLog bool `json:"has_log,omitempty"`
+	// IsReplicating is set if its group has a quorum.
+	IsReplicating bool `json:"is_replicating,omitempty"`
 }
 
 // State is what a member's etcd is doing.
@@ -61,6 +63,9 @@ type report struct {
 	IsContinuous bool          `json:"is_continuous,omitempty"`
 	Settled      configuration `json:"settled,omitempty"`  // See raftLog.
 	Unsettled    configuration `json:"unsettled,omitzero"` // See raftLog. Nil from a release before 0.3.1.
+	Demotions    demotionState `json:"demotions,omitempty"`
+	IsWaiting    bool          `json:"is_waiting,omitempty"` // It has been stopped for over absenceTimeout.
+	stopTime     time.Time
 
 	// Set in StateRunning.
 	ID            memberID              `json:"id,omitempty"`

@@ -51,7 +51,8 @@ type supervisor struct {
 	acceptedStopID atomic.Uint64 // The stop during which an operator has accepted the loss of commits.
 	damageCount    atomic.Int64
 
-	knownIndex uint64 // The commit index at which this process last ran a voter, or 0.
+	knownIndex         uint64 // The commit index at which this process last ran a voter, or 0.
+	hasHadOtherMembers bool   // According to the log at the last stop.
 }
 
 func (s *supervisor) publishReport(r report) {
@@ -61,6 +62,7 @@ func (s *supervisor) publishReport(r report) {
 
 func (s *supervisor) getReport() *report {
 	r := *s.published.Load()
+	r.IsWaiting = r.State == StateStopped && time.Since(r.stopTime) > absenceTimeout
 	if i := s.instance.Load(); i != nil && r.State == StateRunning {
 		observed := i.observation.Load()
 		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp()
@@ -113,11 +115,13 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 	if unreadable != nil {
 		s.reportDamage(unreadable)
 	}
+	s.hasHadOtherMembers = log.hasOtherServer(s.options.Name)
 	s.publishReport(report{
 		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last, Settled: log.settled, Unsettled: log.unsettled,
 		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0, IsContinuous: s.knownIndex > 0 && log.last.Index >= s.knownIndex,
+		Demotions: s.disk.readDemotions(), stopTime: time.Now(),
 	})
-	self, stopTime := s.published.Load(), time.Now()
+	self := s.published.Load()
 	logging := rate.Sometimes{Interval: waitLogInterval}
 	for ; ; time.Sleep(decisionInterval) {
 		if ctx.Err() != nil {
@@ -127,7 +131,8 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		if id := latest.findInvitation(self); id != 0 {
 			return s.start(raftLog{id: id}, nil)
 		}
-		if time.Since(stopTime) < restartDelay {
+		recordErr := s.recordRevocableDemotions(latest)
+		if time.Since(self.stopTime) < restartDelay {
 			continue
 		}
 		var reason error
@@ -140,9 +145,9 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		} else if termGap, reason = s.checkRecoverySource(ctx, latest); reason == nil {
 			return s.recoverGroup(log, latest, termGap)
 		}
-		if time.Since(stopTime) > excludedTimeout {
+		if time.Since(self.stopTime) > excludedTimeout {
 			logging.Do(func() {
-				s.options.Logger.Warn("metadata member is waiting for a quorum or a recovery", "reason", reason)
+				s.options.Logger.Warn("metadata member is waiting for a quorum or a recovery", "reason", errors.Join(reason, recordErr))
 			})
 		}
 	}
@@ -159,8 +164,11 @@ func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) (t
 	areMissingAbsent := s.poller.areAbsent(latest.listMissing(names)...)
 	needsForwarding := errors.Is(err, errNoProof) && !isForced && source.Name == s.options.Name && areMissingAbsent
 	if needsForwarding {
-		latest = s.poller.addForwardedReports(ctx, latest)
-		source, err = latest.selectRecoverySource(names)
+		direct := latest
+		latest = s.poller.addForwardedReports(ctx, direct)
+		if source, err = latest.selectRecoverySource(names); err == nil && direct.returnsVote(source, names) {
+			err = latest.checkDemotionsRevocable(source)
+		}
 	}
 	switch {
 	case err != nil && !isForced:
@@ -171,6 +179,9 @@ func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) (t
 		return 0, fmt.Errorf("members %q may be about to start", latest.listMissing(names))
 	}
 	if err := s.poller.checkFounding(); err != nil && source.Last.Index == 0 {
+		return 0, err
+	}
+	if err := s.poller.checkSingleHistory(s.hasHadOtherMembers); err != nil {
 		return 0, err
 	}
 	fresh := s.poller.fetchReports(ctx, reportTimeout)
@@ -226,7 +237,10 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	names := s.options.listMemberNames()
 	var noQuorum, leaderless, excluded, stuck, damaged, deleted conditionTimer
 	var previousIndex, previousSum uint64
-	removeOldDirectories := sync.OnceFunc(func() { s.disk.removeOthers(i.directory) })
+	removeOldDirectories := sync.OnceFunc(func() {
+		s.disk.removeOthers(i.directory)
+		s.disk.markDemotionsFinal()
+	})
 	for {
 		select {
 		case <-ctx.Done():
@@ -239,6 +253,9 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		}
 		if i.isVerified.Load() {
 			removeOldDirectories()
+		}
+		if err := s.poller.checkSingleHistory(s.hasHadOtherMembers); err != nil {
+			return fmt.Errorf("%w: %w", errMustRestart, err)
 		}
 		latest := s.poller.getReports()
 		self, group := s.getReport(), names
