@@ -75,6 +75,7 @@ func (s *Service) CreateClip(ctx context.Context, target channel.Channel, reques
 		return Summary{}, fmt.Errorf("%w: duration_seconds selects %d bytes of the source, and the limit is %d", ErrInvalidArgument, size, s.options.MaxClipBytes)
 	}
 	item := catalog.Item{ID: recording.ID(max(1, rand.Uint64())), Kind: catalog.KindClip, ChannelName: target.Name, Channel: target.ID, Parent: parentID}
+	item.InheritAccess(selected.describeSource(), &target)
 	if err := s.saveSelection(ctx, &item, &selected); err != nil {
 		return Summary{}, err
 	}

@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -35,10 +34,7 @@ func isVisible(item *catalog.Item, target *channel.Channel) bool {
 // OpenFile implements origin.Archive.
 func (s *Service) OpenFile(ctx context.Context, target channel.Channel, path string, omitsAudio bool) (origin.ArchivedFile, error) {
 	file, err := s.openViewerFile(ctx, &target, path, omitsAudio)
-	if errors.Is(err, ErrNotFound) {
-		err = origin.NewNotFoundError(strings.TrimPrefix(err.Error(), ErrNotFound.Error()+": "))
-	}
-	return file, err
+	return file, convertViewerError(err)
 }
 
 func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, path string, omitsAudio bool) (file origin.ArchivedFile, err error) {
@@ -46,16 +42,11 @@ func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, p
 		return s.openRewindPlaylist(ctx, target, omitsAudio)
 	}
 	idText, path, _ := strings.Cut(strings.TrimPrefix(path, hls.RecordingPrefix), "/")
-	var id recording.ID
-	if err := id.UnmarshalText([]byte(idText)); err != nil {
-		return file, fmt.Errorf("%w: recording's %w", ErrNotFound, err)
-	}
-	item, err := s.findItem(ctx, id)
+	item, err := s.findViewerItem(ctx, target, idText)
 	if err != nil {
 		return file, err
-	} else if !isVisible(item, target) {
-		return file, newMissingItemError(id)
 	}
+	id := item.ID
 	directory, name, _ := strings.Cut(path, "/")
 	window, view, isPlaylist := hls.ParseFileName(name)
 	switch {
@@ -110,6 +101,8 @@ func (s *Service) openRewindPlaylist(ctx context.Context, target *channel.Channe
 	state := &reply.Recording
 	if item := s.catalog.FindItem(state.ID); item == nil || !isVisible(item, target) {
 		return file, errNotRecorded
+	} else if item.NeedsToken(target) {
+		return file, origin.ErrSignedMedia
 	}
 	playlist := recording.Playlist{Date: state.Date, Variants: state.Variants}
 	return origin.ArchivedFile{Playlist: playlist.RenderMultivariant(hls.RecordingPrefix+state.ID.String()+"/", omitsAudio)}, nil

@@ -117,7 +117,7 @@ func New(options Options) (*Service, error) {
 		return nil, errors.New("archive options MaxUploadBytes and MaxClipBytes must be positive")
 	}
 	s := &Service{
-		options: options, catalog: catalog.New(options.Store, options.Logger),
+		options: options, catalog: catalog.New(options.Store, options.Format, options.Logger),
 		uploadBytes: semaphore.NewWeighted(options.MaxUploadBytes), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
 		audioSlots: semaphore.NewWeighted(audioSlotCount),
 	}

@@ -56,7 +56,8 @@ func newChannelPutCommand(verb, summary string, putChannel putChannelFunction) *
 	isProtected := flags.Bool("protected", false, "shed this channel only after all others have only their lowest rendition; --protected=false ends that")
 	latencyMode := flags.String("latency-mode", "", "`mode` from the next broadcast on: standard, low, or default for the servers' latency_mode")
 	isRecorded := flags.Bool("record", false, "record each broadcast to the servers' archive.url; --record=false ends that")
-	playbackPolicy := flags.String("playback-policy", "", "`policy` for viewers: public, or signed to require a playback token")
+	playbackPolicy := flags.String("playback-policy", "", "`policy` for viewers: public, or signed to require a playback token; what is saved while signed keeps needing one")
+	opensSavedMedia := flags.Bool("open-saved-media", false, "make public the recordings and clips that a public channel saved while it was signed")
 	ladder := flags.String("ladder", "", "`name` of the ladder from the next broadcast on, or default")
 	maxBitrate := flags.Int("max-bitrate", 0, "refuse a source above this many `bits` per second; 0 for no limit")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
@@ -67,6 +68,7 @@ func newChannelPutCommand(verb, summary string, putChannel putChannelFunction) *
 			LatencyMode:    selectIfChanged(command, "latency-mode", (*channel.LatencyMode)(latencyMode)),
 			Record:         selectIfChanged(command, "record", isRecorded),
 			PlaybackPolicy: selectIfChanged(command, "playback-policy", (*channel.PlaybackPolicy)(playbackPolicy)),
+			OpenSavedMedia: *opensSavedMedia,
 			Ladder:         selectIfChanged(command, "ladder", ladder),
 			MaxBitrate:     selectIfChanged(command, "max-bitrate", maxBitrate),
 		})

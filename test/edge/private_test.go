@@ -52,6 +52,7 @@ type privateSite struct {
 	key                *ecdsa.PrivateKey
 	finals             atomic.Pointer[channel.Channel]
 	revokedKeys        sync.Map
+	deletedItems       sync.Map
 	failsChecks        atomic.Bool
 	mediaRequestCount  atomic.Int64
 }
@@ -123,7 +124,11 @@ func (s *privateSite) Read(context.Context, object.Ref) (*buffer.Buffer, error) 
 	return buffer.Wrap([]byte(privateContent)), nil
 }
 
-func (s *privateSite) OpenFile(_ context.Context, _ channel.Channel, path string, _ bool) (origin.ArchivedFile, error) {
+func (s *privateSite) OpenFile(ctx context.Context, target channel.Channel, path string, _ bool) (origin.ArchivedFile, error) {
+	id, _, _ := strings.Cut(strings.TrimPrefix(path, "r~"), "/")
+	if err := s.CheckAccess(ctx, target, id); err != nil {
+		return origin.ArchivedFile{}, err
+	}
 	if strings.HasSuffix(path, ".m3u8") {
 		return origin.ArchivedFile{Playlist: []byte(privateContent)}, nil
 	}
@@ -131,6 +136,13 @@ func (s *privateSite) OpenFile(_ context.Context, _ channel.Channel, path string
 		io.ReadSeeker
 		io.Closer
 	}{strings.NewReader(privateContent), http.NoBody}}, nil
+}
+
+func (s *privateSite) CheckAccess(_ context.Context, _ channel.Channel, id string) error {
+	if _, isDeleted := s.deletedItems.Load(id); isDeleted {
+		return origin.NewNotFoundError("deleted")
+	}
+	return nil
 }
 
 // signDirectory returns the channel's directory under a new token.

@@ -39,6 +39,7 @@ type listKey struct {
 // Catalog is safe for concurrent use. The items that it returns are immutable.
 type Catalog struct {
 	store         kv.Store
+	format        *wire.Format
 	logger        *slog.Logger
 	confirmations *batch.Group[struct{}, int64]
 
@@ -52,8 +53,8 @@ type Catalog struct {
 }
 
 // New returns a catalog that is empty until Run.
-func New(store kv.Store, logger *slog.Logger) *Catalog {
-	c := &Catalog{store: store, logger: logger, revision: -1, advanced: make(chan struct{})}
+func New(store kv.Store, format *wire.Format, logger *slog.Logger) *Catalog {
+	c := &Catalog{store: store, format: format, logger: logger, revision: -1, advanced: make(chan struct{})}
 	c.confirmations = batch.NewGroup(minConfirmationInterval, timing.Poll, func([]struct{}) ([]int64, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), timing.Failover)
 		defer cancel()
@@ -123,7 +124,7 @@ func decodeItem(entry kv.Entry) (*Item, error) {
 	if entry.Revision == 0 {
 		return nil, nil
 	}
-	item := new(Item)
+	item := &Item{Revision: entry.Revision}
 	if err := wire.Decode(entry.Value, wire.LatestVersion, item); err != nil {
 		return nil, fmt.Errorf("key %q: %w", entry.Key, err)
 	}
@@ -211,7 +212,7 @@ func (c *Catalog) EditItems(ctx context.Context, edit Edit, ids ...recording.ID)
 			if err == nil && results[0].Succeeded {
 				break
 			} else if err == nil {
-				transaction, err = planEdit(chunk, results[0].Actual, edit)
+				transaction, err = c.planEdit(chunk, results[0].Actual, edit)
 			}
 			if err != nil {
 				return fmt.Errorf("write the catalog of recordings: %w", err)
@@ -222,7 +223,7 @@ func (c *Catalog) EditItems(ctx context.Context, edit Edit, ids ...recording.ID)
 }
 
 // planEdit returns an empty transaction if edit changes nothing.
-func planEdit(ids []recording.ID, entries []kv.Entry, edit Edit) (transaction kv.Transaction, errs error) {
+func (c *Catalog) planEdit(ids []recording.ID, entries []kv.Entry, edit Edit) (transaction kv.Transaction, errs error) {
 	for index, id := range ids {
 		key := itemPrefix + id.String()
 		current, err := decodeItem(entries[index])
@@ -230,7 +231,7 @@ func planEdit(ids []recording.ID, entries []kv.Entry, edit Edit) (transaction kv
 		if next := edit(id, current); next != current && next == nil {
 			transaction.Deletes = append(transaction.Deletes, kv.Range{Start: key})
 		} else if next != current {
-			transaction.Puts = append(transaction.Puts, kv.Entry{Key: key, Value: wire.Append(nil, recording.MinVersion, next)})
+			transaction.Puts = append(transaction.Puts, kv.Entry{Key: key, Value: wire.Append(nil, max(recording.MinVersion, c.format.GetVersion()), next)})
 		}
 	}
 	if len(transaction.Puts)+len(transaction.Deletes) == 0 {

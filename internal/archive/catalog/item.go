@@ -51,6 +51,11 @@ type Item struct {
 	HasMP4        bool                `json:"has_mp4,omitempty"`
 	// IsWithdrawn is set if a ban has hidden the item's broadcast for good.
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
+	// IsSigned is set for a clip of media that needed a playback token, and for such an item from a backup. See NeedsToken.
+	IsSigned bool `json:"signed,omitempty"`
+	// FirstRevision is at most that of the first source, or 0. Revision is that of the item's last write, and is not stored.
+	FirstRevision int64 `json:"-"`
+	Revision      int64 `json:"-"`
 	// Times are in Unix nanoseconds. Date is that of the first segment. Retention counts from WrittenAt, which
 	// is the item's creation until it is ready. DeletedAt is 0 unless the item or its channel was deleted.
 	Date      int64 `json:"date_ns,string"`
@@ -75,6 +80,10 @@ func (i *Item) CodeFields(c *wire.Codec) {
 	wire.Int(c, &i.Date)
 	wire.Int(c, &i.WrittenAt)
 	wire.Int(c, &i.DeletedAt)
+	if c.Version() >= accessVersion {
+		wire.Bool(c, &i.IsSigned)
+		wire.Int(c, &i.FirstRevision)
+	}
 }
 
 // GetDirectory returns the start of the keys of the item's files.

@@ -30,6 +30,9 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	if err := settings.validate(); err != nil {
 		return PutResult{}, err
 	}
+	if update.OpenSavedMedia && settings.IsSigned() {
+		return PutResult{}, fmt.Errorf("%w: open_saved_media needs playback_policy %s", ErrInvalidArgument, channel.PlaybackPublic)
+	}
 	if update.Ladder != nil {
 		if err := d.checkLadder(settings.Ladder); err != nil {
 			return PutResult{}, err
@@ -40,13 +43,16 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	}
 	record, stamp := previous, previous.getStamp()
 	if result.IsCreated || !update.Precondition.isRetryOf(stamp) || !previous.hasSettings(settings) {
-		if err := update.Precondition.check(describeChannel(name), stamp.Version, previous.exists(), describeGuardedChange(previous, settings)); err != nil {
+		if err := update.Precondition.check(describeChannel(name), stamp.Version, previous.exists(), describeGuardedChange(previous, settings, update.OpenSavedMedia)); err != nil {
 			return PutResult{}, err
 		}
 		if result.IsCreated || !update.isViewerCountOnly() {
 			stamp = d.createStamp(stamp, update.Precondition.RequestID)
 		}
 		record = d.putChannel(settings, stamp)
+		if update.OpenSavedMedia {
+			d.openSavedMedia(record)
+		}
 		if !result.IsCreated && update.Viewers != nil {
 			d.deletePagedViewerCount(record.ID)
 		}
@@ -57,7 +63,7 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 }
 
 // describeGuardedChange returns the guardedAction of Precondition.check for replacing previous, which may be nil.
-func describeGuardedChange(previous *channelRecord, settings ChannelSettings) string {
+func describeGuardedChange(previous *channelRecord, settings ChannelSettings, opensSavedMedia bool) string {
 	switch {
 	case previous == nil:
 		return ""
@@ -65,6 +71,8 @@ func describeGuardedChange(previous *channelRecord, settings ChannelSettings) st
 		return "recreate the deleted"
 	case previous.Disabled && !settings.Disabled:
 		return "lift the ban of"
+	case previous.IsSigned() && !settings.IsSigned(), opensSavedMedia:
+		return "make public the media of"
 	case previous.KeyHash != settings.KeyHash:
 		return "change the stream key of"
 	}
@@ -93,6 +101,7 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 	} else if previous != nil && !previous.exists() {
 		d.putMarks(&record)
 	}
+	d.recordPolicyChange(previous, &record)
 	if previous.exists() && previous.KeyHash != settings.KeyHash {
 		d.keyOwners.deleteDrafted(d, previous.KeyHash)
 	}
@@ -105,7 +114,7 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 
 // deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.
 func (d *draft) deleteTombstone(tombstone *channelRecord) {
-	for _, key := range []string{d.channels.prefix + tombstone.Name, d.marks.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
+	for _, key := range []string{d.channels.prefix + tombstone.Name, d.marks.prefix + tombstone.Name, d.policies.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
 		d.records[key] = nil
 	}
 }

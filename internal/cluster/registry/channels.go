@@ -18,7 +18,7 @@ const (
 	tombstoneLifetime = 24 * time.Hour
 	maxViewerCount    = 1_000_000_000
 	maxPriority       = 1_000_000
-	// keysPerChannelWrite sizes batches. It counts the record, its marks and two key owners; a recreation has one key more.
+	// keysPerChannelWrite sizes batches. It counts the record, its marks and two key owners; a recreation or a new playback policy has up to two keys more.
 	keysPerChannelWrite = 4
 )
 
@@ -45,12 +45,14 @@ type ChannelUpdate struct {
 	LatencyMode    *channel.LatencyMode    `json:"latency_mode,omitempty"`
 	Record         *bool                   `json:"record,omitempty"`
 	PlaybackPolicy *channel.PlaybackPolicy `json:"playback_policy,omitempty"`
+	// OpenSavedMedia also makes public what the channel saved while it was signed.
+	OpenSavedMedia bool `json:"open_saved_media,omitempty"`
 	// Ladder may also be channel.DefaultLadder.
 	Ladder     *string `json:"ladder,omitempty"`
 	MaxBitrate *int    `json:"max_bitrate,omitempty"`
 	// MustExist refuses to create the channel.
 	MustExist bool `json:"-"`
-	// Precondition is required to create a deleted channel again, to lift a ban and to change the key.
+	// Precondition is required to create a deleted channel again, to lift a ban, to make media public and to change the key.
 	Precondition Precondition `json:"-"`
 }
 

@@ -20,7 +20,9 @@ type channelRecord struct {
 	FormerIDs []string  `json:"former_ids,omitempty"` // As in channel.Channel.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	versionStamp
-	marks channelMarks // Stored under its own key.
+	// These are stored under keys of their own.
+	marks    channelMarks
+	policies policyHistory
 }
 
 // ChannelSettings is what is stored about a channel, apart from its ID.
@@ -53,6 +55,7 @@ func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
 		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated, FormerIDs: c.FormerIDs,
+		SignedMedia: c.policies.SignedMedia,
 	}
 }
 

@@ -85,8 +85,9 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 // needs the state of one revision holds mutex.
 type mirror struct {
 	channels     table[channelRecord]
-	channelsByID sync.Map            // Without tombstones.
-	marks        table[channelMarks] // By channel name.
+	channelsByID sync.Map             // Without tombstones.
+	marks        table[channelMarks]  // By channel name.
+	policies     table[policyHistory] // By channel name.
 	viewerPages  table[viewerPage]
 	keyOwners    table[string]     // Channel name by stream key hash.
 	receipts     table[string]     // ID of the last commit by server name.
@@ -111,7 +112,11 @@ type mirror struct {
 func newMirror(logger *slog.Logger) *mirror {
 	m := &mirror{logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
-	m.marks.prefix, m.channels.complete = settingsPrefix+"marks/", m.attachMarks
+	m.marks.prefix, m.policies.prefix = settingsPrefix+"marks/", settingsPrefix+"policies/"
+	m.channels.complete = func(record *channelRecord) {
+		m.attachMarks(record)
+		m.attachPolicyHistory(record)
+	}
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", m.indexToken
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
@@ -159,8 +164,9 @@ func (m *mirror) indexToken(previous, current *token) {
 func (m *mirror) apply(change kv.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.ladders.apply(change, m.logger) // Before the channels that name them.
-	m.marks.apply(change, m.logger)   // Before the channels that attach them.
+	m.ladders.apply(change, m.logger)  // Before the channels that name them.
+	m.marks.apply(change, m.logger)    // Before the channels that attach them.
+	m.policies.apply(change, m.logger) // Likewise.
 	m.channels.apply(change, m.logger)
 	m.viewerPages.apply(change, m.logger)
 	m.keyOwners.apply(change, m.logger)

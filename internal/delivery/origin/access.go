@@ -8,23 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/playbacktoken"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-const (
-	// edgeHeader is sent by a cache that checks the token of each request, and may therefore store the response.
-	edgeHeader = "Sparecast-Checks-Tokens"
-	// scopeHeader names the part of such a cache that a request may use: a result of formatScope, scopePublic or scopeNone.
-	scopeHeader = "Sparecast-Cache-Scope"
-	scopePublic = "public"
-	scopeNone   = "none"
-	// maxScopeAge is how long an edge may remember a valid token, and so delays the revocation of its key.
-	maxScopeAge = 5 * time.Second
-)
+// edgeHeader is sent by a cache that checks the token of each request, and may therefore store the response.
+const edgeHeader = "Sparecast-Checks-Tokens"
 
 type tokenKey struct{}
 
@@ -73,57 +67,36 @@ func (w privateWriter) Write(data []byte) (int, error) {
 // Unwrap serves http.ResponseController.
 func (w privateWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// findChannel returns the request's channel, if the request may play it now. A public channel ignores a token.
+// ErrSignedMedia refuses a request without a valid token for media that a public channel saved while it was signed.
+var ErrSignedMedia = fmt.Errorf("%w: this media was saved while the channel was signed, and needs a valid %sTOKEN/ after the channel's name",
+	playbacktoken.ErrRefused, playbacktoken.PathPrefix)
+
+// findChannel returns the request's channel as its viewer sees it, if the request may play it now.
 func (o *Origin) findChannel(r *http.Request) (channel.Channel, error) {
 	target, err := o.lookUpChannel(r)
-	if err == nil && target.IsSigned() {
-		_, err = o.tokens.Verify(r.Context(), getToken(r), target)
+	if err == nil {
+		_, err = o.applyToken(r, &target)
 	}
 	return target, err
 }
 
-// serveCacheScope answers an edge's check. It has no body and no error status for a refusal, so nginx keeps the connection.
-func (o *Origin) serveCacheScope(w http.ResponseWriter, r *http.Request) {
-	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
-	o.serveWithinLimits(w, r, func() error {
-		scope, rule, err := o.selectCacheScope(r)
-		if err == nil {
-			w.Header().Set(scopeHeader, scope)
-			w.Header().Set("Cache-Control", rule)
-			w.WriteHeader(http.StatusNoContent)
-			o.scopeCount.Inc()
-		}
-		return err
-	})
+// applyToken opens all media of target to a valid token, and returns its expiry. A public channel ignores any other token.
+func (o *Origin) applyToken(r *http.Request, target *channel.Channel) (expiry time.Time, err error) {
+	token := getToken(r)
+	if token == "" && !target.IsSigned() {
+		return expiry, nil
+	}
+	if expiry, err = o.tokens.Verify(r.Context(), token, *target); err == nil {
+		target.OpenAllMedia()
+	} else if errors.Is(err, playbacktoken.ErrRefused) && !target.IsSigned() {
+		err = nil
+	}
+	return expiry, err
 }
 
-func (o *Origin) selectCacheScope(r *http.Request) (scope, cacheRule string, _ error) {
-	target, err := o.lookUpChannel(r)
-	if errors.Is(err, channel.ErrNotFound) || errors.Is(err, channel.ErrGone) {
-		return scopeNone, shortLivedRule[0], nil
-	} else if err != nil {
-		return "", "", err
+func checkSignedObjects(refs []object.Ref, target *channel.Channel) error {
+	if slices.ContainsFunc(refs, func(ref object.Ref) bool { return ref.Revision < target.SignedMedia.GetEndRevision() }) {
+		return ErrSignedMedia
 	}
-	expiry, err := o.tokens.Verify(r.Context(), getToken(r), target)
-	switch {
-	case err == nil:
-		// nginx keeps an entry until the end of a second.
-		if seconds := min(maxScopeAge, time.Until(expiry)-time.Second) / time.Second; seconds > 0 {
-			return formatScope(&target), fmt.Sprintf("max-age=%d", seconds), nil
-		}
-		return formatScope(&target), "no-store", nil
-	case !errors.Is(err, playbacktoken.ErrRefused):
-		return "", "", err
-	case target.IsSigned():
-		return scopeNone, shortLivedRule[0], nil
-	}
-	if scope = scopePublic; target.BanEndRevision != 0 || target.IsRecreated { // The public scope may have media that is now hidden.
-		scope = formatScope(&target)
-	}
-	return scope, "max-age=1, stale-while-revalidate=1", nil // Only one of the channel's viewers waits for the next check.
-}
-
-// formatScope returns 16 hex digits that change when a ban is lifted, and differ for another channel of the same name.
-func formatScope(target *channel.Channel) string {
-	return fmt.Sprintf("%016x", uint64(target.ID)+uint64(target.BanEndRevision))
+	return nil
 }

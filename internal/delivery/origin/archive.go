@@ -20,6 +20,8 @@ import (
 type Archive interface {
 	// OpenFile takes the path below the channel's directory. omitsAudio leaves the audio-only variant out of a multivariant playlist.
 	OpenFile(ctx context.Context, target channel.Channel, path string, omitsAudio bool) (ArchivedFile, error)
+	// CheckAccess returns the error that OpenFile would return for every file of a recording or clip.
+	CheckAccess(ctx context.Context, target channel.Channel, id string) error
 }
 
 // ArchivedFile has one of Playlist, Content and LiveName.

@@ -37,6 +37,8 @@ func (o *Origin) servePart(w http.ResponseWriter, r *http.Request, target channe
 		return lookupErr
 	} else if current.ID != target.ID || int64(window) < current.BanEndRevision || err == nil && piece.Object.Revision < current.BanEndRevision {
 		return fmt.Errorf("part precedes a ban: %w", channel.ErrGone)
+	} else if err == nil {
+		err = checkSignedObjects(piece.ListObjects(), &current)
 	}
 	if err == nil && piece.Object.IsChained() && piece.JoinSize == 0 {
 		piece, err = o.findChunk(r.Context(), piece)

@@ -46,6 +46,9 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	if slices.ContainsFunc(refs, func(ref object.Ref) bool { return ref.Revision < target.BanEndRevision }) {
 		return fmt.Errorf("segment precedes a ban: %w", channel.ErrGone)
 	}
+	if err := checkSignedObjects(refs, &target); err != nil {
+		return err
+	}
 	// Anyone can write a URI, so its sizes count against the limits only once they are verified.
 	for _, ref := range refs {
 		if o.options.IsStored != nil && !ref.IsChained() && o.options.IsStored(r.Context(), ref) {

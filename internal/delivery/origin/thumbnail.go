@@ -31,6 +31,9 @@ func (o *Origin) serveThumbnail(w http.ResponseWriter, r *http.Request, target c
 // sendThumbnail takes the Cache-Control of a picture and of its absence.
 func (o *Origin) sendThumbnail(w http.ResponseWriter, r *http.Request, target channel.Channel, pictureRule, absenceRule []string) error {
 	picture, err := o.options.Thumbnails.Read(r.Context(), target)
+	if err == nil && picture.Revision < target.SignedMedia.GetEndRevision() {
+		err = fmt.Errorf("%w: the newest one was saved while the channel was signed", thumbnail.ErrNotFound)
+	}
 	header := w.Header()
 	if errors.Is(err, thumbnail.ErrNotFound) {
 		header["Cache-Control"] = absenceRule
@@ -50,6 +53,7 @@ func (o *Origin) ServeOperatorThumbnail(w http.ResponseWriter, r *http.Request) 
 	uncachedRule := []string{"no-store"}
 	target, err := o.options.Registry.FindChannel(r.Context(), r.PathValue("channel"))
 	if err == nil {
+		target.OpenAllMedia()
 		err = o.sendThumbnail(w, r, target, uncachedRule, uncachedRule)
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
 
@@ -38,7 +39,8 @@ func buildChannelWrite(name string, update registry.ChannelUpdate, exists bool) 
 		update.StreamKey = new(registry.NewStreamKey())
 	}
 	path := getChannelPath(name) + "?must_exist=" + strconv.FormatBool(update.MustExist)
-	isGuarded := update.StreamKey != nil || update.Disabled != nil && !*update.Disabled
+	isGuarded := update.StreamKey != nil || update.Disabled != nil && !*update.Disabled || update.OpenSavedMedia ||
+		update.PlaybackPolicy != nil && *update.PlaybackPolicy == channel.PlaybackPublic
 	return conditionalWrite{request{method: http.MethodPut, path: path, body: update}, isGuarded}
 }
 

@@ -106,9 +106,10 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	status := http.StatusOK
 	if result.IsCreated {
 		status = http.StatusCreated
-	} else if update.Disabled != nil || update.Protected != nil || update.StreamKey != nil || update.PlaybackPolicy != nil || update.Record != nil {
+	} else if update.Disabled != nil || update.Protected != nil || update.StreamKey != nil || update.PlaybackPolicy != nil || update.OpenSavedMedia || update.Record != nil {
 		h.logChange(r, "channel updated", "channel", result.Channel.Name, "disabled", result.Channel.Disabled,
-			"protected", result.Channel.Protected, "signed", result.Channel.IsSigned(), "record", result.Channel.Record, "has_new_key", update.StreamKey != nil)
+			"protected", result.Channel.Protected, "signed", result.Channel.IsSigned(), "opened_saved_media", update.OpenSavedMedia,
+			"record", result.Channel.Record, "has_new_key", update.StreamKey != nil)
 	}
 	return status, versionedBody{result.Version, h.convertChannel(result.Channel, result.StreamKey)}, nil
 }

@@ -14,7 +14,9 @@ import (
 // storeResult stores the segment that a complete job's slices make, and releases them.
 func (d *Dispatcher) storeResult(ctx context.Context, u *upload, complete result) (object.Ref, error) {
 	defer releaseAll(complete.slices)
-	request := replica.WriteRequest{Channel: complete.id.Channel, Rendition: complete.id.Rendition, IsResult: true, Content: complete.slices[0]}
+	request := replica.WriteRequest{
+		Channel: complete.id.Channel, Rendition: complete.id.Rendition, IsResult: true, SourceRevision: u.grant.Source.Revision, Content: complete.slices[0],
+	}
 	if len(complete.slices) > 1 || d.options.Results.OpenSource != nil {
 		u.joinerOnce.Do(func() { u.joiner, u.joinerErr = d.openJoiner(ctx, u.grant) })
 		if u.joinerErr != nil {

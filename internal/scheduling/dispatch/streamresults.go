@@ -74,6 +74,7 @@ func (d *Dispatcher) publishParts(ctx context.Context, p *publisher, batch []del
 	err = p.chain.ExtendTracks(data, sizes, func(content []byte) (object.Ref, error) {
 		return d.options.Objects.Write(ctx, replica.WriteRequest{
 			Channel: p.run.stream.Channel, Body: bytes.NewReader(content), Size: len(content), Rendition: p.open.GetFirst(), IsResult: true,
+			SourceRevision: p.run.feed.latest.Load().Source.Revision,
 		})
 	})
 	if err != nil {

@@ -17,8 +17,8 @@ const tokenVersion = 1
 // Key names an object for all time.
 type Key struct {
 	Channel channel.ID
-	// Revision is the newest metadata revision that the writer knew when the write began. An object
-	// may be deleted once Revision is below the floor of its channel's shard.
+	// Revision is the newest metadata revision that the writer knew when the write began, or that of a
+	// result's source. An object may be deleted once Revision is below the floor of its channel's shard.
 	Revision int64
 	Nonce    uint64 // Random.
 }

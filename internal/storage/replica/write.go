@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -33,6 +34,8 @@ type WriteRequest struct {
 	// Rendition is a result's ladder index, and 0 for a source. The lowest goes first, at every disk and peer.
 	Rendition int
 	IsResult  bool
+	// SourceRevision, unless 0, becomes the Key.Revision of a result, which is thus hidden and expires with its source.
+	SourceRevision int64
 	// Validate, if set, can refuse the body before anything is stored. It must not retain data.
 	Validate func(data []byte, checksum uint64) error
 }
@@ -41,7 +44,7 @@ type WriteRequest struct {
 // ErrTruncated, ErrTooLarge, ErrInvalid or ErrUnavailable; only the last can leave unreferenced
 // copies, which expire like any other.
 func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, error) {
-	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: r.options.GetRevision(), Nonce: rand.Uint64()}}
+	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: cmp.Or(request.SourceRevision, r.options.GetRevision()), Nonce: rand.Uint64()}}
 	content := request.Content
 	if content == nil {
 		var err error
