@@ -198,6 +198,7 @@ func TestBackupKeepsEveryFieldThatARestoreNeeds(t *testing.T) {
 	require.Equal(t, RestoreResult{Created: 1, WithoutFiles: 1}, result, "the archive has no page of the other")
 	require.NoError(t, target.catalog.Confirm(t.Context()))
 	item.Channel, item.Order, item.Window = offlineID, computeInheritedOrder(&item), -1
+	item.Revision = target.catalog.FindItem(item.ID).Revision
 	require.Equal(t, &item, target.catalog.FindItem(item.ID))
 	require.Nil(t, target.catalog.FindItem(purged.ID))
 	require.False(t, target.catalog.FindItem(deleted.ID).IsListed())

@@ -162,14 +162,16 @@ func TestOriginGetsOnlyWhatIsInTheCacheKey(t *testing.T) {
 		_, _ = io.WriteString(w, r.RequestURI)
 	})
 	for _, test := range []struct{ target, forwarded, regularPath string }{
-		{"/hls/a//master.m3u8", "/hls/a//master.m3u8", "/hls/a/master.m3u8"},
-		{"/hls/b%2F360p30/filled.m3u8", "/hls/b%2F360p30/filled.m3u8", "/hls/b/360p30/filled.m3u8"},
+		{"/hls/a//master.m3u8", "/hls/a/master.m3u8", "/hls/a/master.m3u8"},
+		{"/hls/b%2F360p30/filled.m3u8", "/hls/b/360p30/filled.m3u8", "/hls/b/360p30/filled.m3u8"},
 		{"/hls/c/source/index.m3u8?%5FHLS_msn=9", "/hls/c/source/index.m3u8", "/hls/c/source/index.m3u8"},
 		{"/hls/d/source/index.m3u8?_hls_msn=9", "/hls/d/source/index.m3u8?_HLS_msn=9", "/hls/d/source/index.m3u8"},
 		{"/hls/e/source/index.m3u8?_HLS_part=1", "/hls/e/source/index.m3u8", "/hls/e/source/index.m3u8"},
 		{"/hls/f/source/index.m3u8?_HLS_msn=x", "/hls/f/source/index.m3u8?_HLS_msn=invalid", "/hls/f/source/index.m3u8"},
-		{"/hls/g//segments/token.ts?viewer=1", "/hls/g//segments/token.ts", "/hls/g/segments/token.ts"},
-		{"/watch/x/../h", "/watch/x/../h", "/watch/h"},
+		{"/hls/g//segments/token.ts?viewer=1", "/hls/g/segments/token.ts", "/hls/g/segments/token.ts"},
+		{"/watch/x/../h", "/watch/h", "/watch/h"},
+		{"/hls/i/t~%0A/master.m3u8", "/hls/i/t~%0A/master.m3u8", "/hls/i/master.m3u8"},
+		{"/hls/j/master.m3u8%0A", "/hls/j/master.m3u8%0A", "/hls/j/master.m3u8"},
 	} {
 		require.Equal(t, test.forwarded, getText(test.target))
 		require.Equal(t, test.regularPath, getText(test.regularPath), "after %s", test.target)
