@@ -51,3 +51,11 @@ func (s *selection) describeSource() *catalog.Item {
 	}
 	return &source
 }
+
+// describeAccess returns a copy of item whose IsSigned holds also without the revisions of this cluster.
+func (s *Service) describeAccess(item *catalog.Item) *catalog.Item {
+	target, _ := s.options.Registry.GetChannel(item.Channel)
+	described := *item
+	described.IsSigned = item.NeedsToken(&target)
+	return &described
+}

@@ -50,7 +50,7 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 		case isDeleted || item.DeletedAt != 0 || item.State == catalog.StatePurging:
 			backup.Deleted = append(backup.Deleted, ref)
 		case item.State == catalog.StateReady:
-			backup.Recordings = append(backup.Recordings, item)
+			backup.Recordings = append(backup.Recordings, s.describeAccess(item))
 		case item.IsListed():
 			backup.Unfinished = append(backup.Unfinished, ref)
 		}

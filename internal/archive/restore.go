@@ -134,6 +134,8 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 	var missing, restricted []*catalog.Item
 	for _, item := range backup.Recordings {
 		item.Channel, item.State, item.Order, item.Window = options.ChannelIDs[item.ChannelName], catalog.StateReady, computeInheritedOrder(item), -1
+		target, _ := s.options.Registry.GetChannel(item.Channel)
+		item.FirstRevision = target.SignedMedia.GetEndRevision() // The channel's earlier periods are no part of the item.
 		switch existing := s.catalog.FindItem(item.ID); {
 		case existing != nil && !existing.IsListed():
 			result.Deleted++
@@ -171,11 +173,12 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 
 // mergeRestrictions returns current if saved hides it from no further viewer, and otherwise a changed copy.
 func mergeRestrictions(current, saved *catalog.Item) *catalog.Item {
-	if current.IsWithdrawn || !saved.IsWithdrawn {
+	merged := *current
+	merged.IsWithdrawn = current.IsWithdrawn || saved.IsWithdrawn
+	merged.IsSigned = current.IsSigned || saved.IsSigned && current.IsInherited() // The channel's periods cover the cluster's own items.
+	if merged.IsWithdrawn == current.IsWithdrawn && merged.IsSigned == current.IsSigned {
 		return current
 	}
-	merged := *current
-	merged.IsWithdrawn = true
 	return &merged
 }
 

@@ -138,8 +138,13 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 // restoreRecordings skips those of a channel that has another stream key than in the backup. It may be another broadcaster's, and public.
 func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, options registry.RestoreOptions, result *RestoreResult) error {
 	keyHashes, archiveOptions := map[string]string{}, archive.RestoreOptions{ChannelIDs: map[string]channel.ID{}, RevivesDeleted: options.RevivesDeleted}
+	isSigned := map[string]bool{}
 	for _, saved := range backup.Channels {
 		keyHashes[saved.Name], archiveOptions.CreatedAt = saved.KeyHash, backup.CreatedAt // A backup without channels supersedes none.
+		isSigned[saved.Name] = saved.IsSigned()
+	}
+	for _, item := range backup.Recordings { // Release 0.4 marked none.
+		item.IsSigned = item.IsSigned || isSigned[item.ChannelName]
 	}
 	err := h.registry.VisitChannels(ctx, func(c channel.Channel) {
 		if c.KeyHash == keyHashes[c.Name] {
