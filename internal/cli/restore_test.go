@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // startDeletingProxy creates the channel news, and returns the URL of a proxy that deletes it before each write.
@@ -49,4 +50,29 @@ func TestRestoreNamesTheTokenThatAnEmptyClusterAccepts(t *testing.T) {
 	requireSuccess(t, "backup backup.json")
 	t.Setenv("SPARECAST_ADMIN_TOKEN", "rotated-admin-token")
 	requireFailure(t, "restore backup.json", "secrets.admin_token_file")
+}
+
+func TestLadderDeletionSucceedsAfterALostResponse(t *testing.T) {
+	server := selectNewCluster(t)
+	ladder := registry.Ladder{Name: "small", Renditions: []registry.LadderRendition{{Rendition: media.NewDefaultLadder()[0]}}}
+	_, _, err := server.Registry.PutLadder(t.Context(), ladder, registry.Precondition{})
+	require.NoError(t, err)
+	target, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusBadGateway)
+			w = httptest.NewRecorder()
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	requireSuccess(t, "ladder delete small --server "+proxy.URL+","+server.URL)
+	requireFailure(t, "ladder delete small", "not found")
+}
+
+func TestRestoreWithoutAFileOnlyConfirmsTheReplacement(t *testing.T) {
+	selectNewCluster(t)
+	requireFailure(t, "restore", "FILE is missing")
+	require.Contains(t, requireSuccess(t, "restore --replace-original"), "replaces the original")
 }

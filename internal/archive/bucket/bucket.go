@@ -26,8 +26,8 @@ type Bucket interface {
 	Open(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error)
 	// Check returns nil if the file exists.
 	Check(ctx context.Context, key string) error
-	// ListDirectories returns the names in directory, which may be empty, that follow after. limit, unless 0, bounds their number.
-	ListDirectories(ctx context.Context, directory, after string, limit int) ([]string, error)
+	// ListDirectories returns the names of the directories in directory, or at the top for "". Their order differs between servers.
+	ListDirectories(ctx context.Context, directory string) ([]string, error)
 	// DeleteDirectory deletes every file whose key starts with directory + "/".
 	DeleteDirectory(ctx context.Context, directory string) error
 	// IsDirectory reports whether an unmount can replace the bucket with an empty one between two calls.

@@ -43,6 +43,11 @@ func requireContract(t *testing.T, b Bucket) {
 	require.NoError(t, b.Check(ctx, "a.b/1/0-source.ts"))
 	requireContent("a.b/1/0-source.ts", 0, content)
 	requireContent("a.b/1/1-source.ts", 1234, content[1234:])
+	for directory, expected := range map[string][]string{"": {"a.b"}, "a.b": {"1", "10"}, "absent": nil} {
+		names, err := b.ListDirectories(ctx, directory)
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, names)
+	}
 	for range 2 {
 		require.NoError(t, b.DeleteDirectory(ctx, "a.b/1"))
 	}

@@ -1,24 +1,15 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 )
 
-// selectNames sorts names as S3 does, for which a directory's name ends with a slash.
-func selectNames(names []string, after string, limit int) []string {
-	names = slices.DeleteFunc(names, func(name string) bool { return after != "" && name+"/" <= after+"/" })
-	slices.SortFunc(names, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
-	return names[:min(len(names), cmp.Or(limit, len(names)))]
-}
-
-func (b *directoryBucket) ListDirectories(ctx context.Context, directory, after string, limit int) ([]string, error) {
+func (b *directoryBucket) ListDirectories(ctx context.Context, directory string) ([]string, error) {
 	var entries []os.DirEntry
 	if err := b.runOperation(ctx, func() (err error) {
 		entries, err = os.ReadDir(b.getPath(directory))
@@ -34,23 +25,17 @@ func (b *directoryBucket) ListDirectories(ctx context.Context, directory, after 
 			names = append(names, entry.Name())
 		}
 	}
-	return selectNames(names, after, limit), nil
+	return names, nil
 }
 
-func (b *s3Bucket) ListDirectories(ctx context.Context, directory, after string, limit int) (names []string, _ error) {
+func (b *s3Bucket) ListDirectories(ctx context.Context, directory string) (names []string, _ error) {
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(b.getObjectName(directory)+"/", "/")}
-	if after != "" {
-		options.StartAfter = options.Prefix + after + "/"
-	}
 	for info := range b.client.ListObjectsIter(ctx, b.location.Bucket, options) {
 		if info.Err != nil {
 			return nil, b.convertError("LIST", directory, info.Err)
 		}
-		// The keys below after follow StartAfter too.
-		if name, isDirectory := strings.CutSuffix(strings.TrimPrefix(info.Key, options.Prefix), "/"); isDirectory && name != after {
-			if names = append(names, name); len(names) == limit {
-				break
-			}
+		if name, isDirectory := strings.CutSuffix(strings.TrimPrefix(info.Key, options.Prefix), "/"); isDirectory && name != "" {
+			names = append(names, name)
 		}
 	}
 	return names, ctx.Err()

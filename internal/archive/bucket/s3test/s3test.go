@@ -58,6 +58,13 @@ func (m *Memory) ListKeys(text string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.files)), func(key string) bool { return !strings.Contains(key, text) })
 }
 
+// Copy gives a file a further key.
+func (m *Memory) Copy(key, newKey string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.files[newKey] = m.files[key]
+}
+
 // Corrupt inverts the last byte of the files whose keys contain text.
 func (m *Memory) Corrupt(text string) {
 	m.mutex.Lock()
@@ -106,7 +113,6 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		query, lastDirectory := r.URL.Query(), ""
 		for _, key := range m.ListKeys(query.Get("prefix")) {
 			switch name, _, isNested := strings.Cut(strings.TrimPrefix(key, query.Get("prefix")), "/"); {
-			case key <= query.Get("start-after"):
 			case !isNested || query.Get("delimiter") == "":
 				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
 			case name != lastDirectory:

@@ -1,0 +1,193 @@
+package virtual
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/archive/bucket/s3test"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+var failOnConflict = registry.RestoreOptions{OnConflict: registry.ConflictFail, RevivesDeleted: true}
+
+func createBackup(c *Cluster) []byte {
+	backup, err := c.Admin.CreateBackup(c.t.Context())
+	require.NoError(c.t, err)
+	return backup
+}
+
+// skipTime stops the servers for duration, which is faster than to simulate them, and then lets two purges run.
+func skipTime(c *Cluster, duration time.Duration) {
+	for _, s := range c.Servers {
+		s.Kill()
+	}
+	time.Sleep(duration)
+	for _, s := range c.Servers {
+		s.Start()
+	}
+	c.WaitUntilRepaired()
+	time.Sleep(70 * time.Second)
+}
+
+// restoreIntoEmptyCluster deletes the channel that testWithBucket has created.
+func (a *archiveCluster) restoreIntoEmptyCluster(backup []byte, options registry.RestoreOptions) (admin.RestoreResult, error) {
+	require.NoError(a.t, a.Admin.DeleteChannel(a.t.Context(), "news"))
+	return a.Admin.RestoreBackup(a.t.Context(), backup, options)
+}
+
+func hasProblem(c *Cluster, title string) bool {
+	return slices.ContainsFunc(c.GetStatus().Problems, func(problem admin.Problem) bool { return problem.Title == title })
+}
+
+func TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook(t *testing.T) {
+	t.Parallel()
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secretFile, []byte("secret-of-another-cluster-0123456789"), 0o600))
+	var backup []byte
+	var recorded archive.Summary
+	var saved []string
+	s3 := new(s3test.Memory)
+	testWithBucket(t, Options{Configure: func(c *config.Config) { c.Archive.RetentionDays, c.Secrets.WebhookSecretFile = 0, secretFile }}, s3, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 2)()
+		recorded, saved = a.waitUntilReady(catalog.KindRecording, 1)[0], a.saved
+		updateSettings(a.Cluster, registry.Settings{"webhook.url": "http://site.invalid/events"})
+		backup = createBackup(a.Cluster)
+	})
+	writtenAt := fmt.Sprintf(`"written_at_ns":"%d"`, recorded.StartedAt.Add(-40*24*time.Hour).UnixNano())
+	backup = regexp.MustCompile(`"written_at_ns":"\d+"`).ReplaceAll(backup, []byte(writtenAt))
+
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		_, err := a.restoreIntoEmptyCluster(backup, failOnConflict)
+		require.ErrorContains(t, err, "correct archive.url")
+		require.Zero(t, a.GetStatus().Channels.Total)
+	})
+	testWithBucket(t, Options{Configure: func(c *config.Config) { c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, secretFile }}, s3, func(t *testing.T, a *archiveCluster) {
+		result, err := a.restoreIntoEmptyCluster(backup, failOnConflict)
+		require.NoError(t, err)
+		require.Regexp(t, "SRT passphrase.*webhook.url was not restored.*--replace-original", strings.Join(result.Warnings, " "))
+		settings, err := a.Admin.GetSettings(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []any{"archive.retention_days"}, settings["overridden"])
+		require.Equal(t, map[string]any{"retention_days": 0.0}, settings["archive"])
+
+		updateSettings(a.Cluster, registry.Settings{"archive.retention_days": "default"})
+		time.Sleep(time.Minute)
+		skipTime(a.Cluster, 25*time.Hour)
+		a.requireSources(recorded, saved)
+		require.True(t, hasProblem(a.Cluster, "Restored recordings are kept"))
+
+		require.NoError(t, a.Admin.ConfirmReplacement(t.Context()))
+		time.Sleep(70 * time.Second)
+		a.requireSources(recorded, saved)
+		require.False(t, hasProblem(a.Cluster, "Restored recordings are kept"))
+		skipTime(a.Cluster, 25*time.Hour)
+		require.Empty(t, s3.ListKeys(recorded.ID))
+	})
+}
+
+func TestRestoreIntoAClusterInUseConflictsWithTheValueInEffect(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		for days, expectedStatus := range map[string]int{"7": http.StatusConflict, "30": 0} {
+			updateSettings(a.Cluster, registry.Settings{"archive.retention_days": days})
+			backup := createBackup(a.Cluster)
+			updateSettings(a.Cluster, registry.Settings{"archive.retention_days": "default"})
+			_, err := a.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
+			require.Equal(t, expectedStatus, httpapi.GetErrorStatus(err), err)
+			settings, err := a.Admin.GetSettings(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, settings["overridden"])
+		}
+	})
+}
+
+func TestRetentionIsRefusedIfTheLiveChannelsWouldFillTheDisks(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{Configure: func(c *config.Config) { c.Storage.DiskLimit = 128 << 20 }}, func(t *testing.T, a *archiveCluster) {
+		for index := range 10 {
+			require.Equal(t, http.StatusCreated, a.sendIngestRequest(http.MethodPut, fmt.Sprintf("first/%d?duration=4&source=1080p60", index), strings.Repeat("x", 200_000)))
+			time.Sleep(4 * time.Second)
+		}
+		_, err := a.Admin.UpdateSettings(t.Context(), registry.Settings{"retention": "24h"})
+		require.ErrorContains(t, err, "the live channels would need")
+		updateSettings(a.Cluster, registry.Settings{"retention": "10m"})
+	})
+}
+
+func TestBackupAndRestoreProgressOnASlowLink(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		list := registry.Backup{Version: registry.BackupVersion}
+		for index := range 2000 {
+			name := fmt.Sprint("channel-", index)
+			list.Channels = append(list.Channels, registry.ChannelSettings{Name: name, KeyHash: fmt.Sprintf("%x", sha256.Sum256([]byte(name)))})
+		}
+		channels, err := json.Marshal(list.Channels)
+		require.NoError(t, err)
+		// Each transfer outlasts the longest timeout of an attempt, which is 4 minutes.
+		body := fmt.Appendf(nil, `{"version": 2, "channels": %s%s}`, channels, strings.Repeat(" ", 3<<20))
+		c.clientHost.SetRate(8 * float64(len(body)) / 270)
+		result, err := c.Admin.RestoreBackup(t.Context(), body, failOnConflict)
+		require.NoError(t, err)
+		require.Equal(t, len(list.Channels), result.Created)
+		c.clientHost.SetRate(8 * float64(len(channels)) / 40)
+		require.Greater(t, len(createBackup(c)), len(channels))
+	})
+}
+
+func TestRestoreSendsManyRecordingsInBatches(t *testing.T) {
+	t.Parallel()
+	const copyCount = 2500
+	var backup map[string]any
+	s3 := new(s3test.Memory)
+	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 1)()
+		a.waitUntilReady(catalog.KindRecording, 1)
+		require.NoError(t, json.Unmarshal(createBackup(a.Cluster), &backup))
+	})
+	template := backup["recordings"].([]any)[0].(map[string]any)
+	pageKey := s3.ListKeys(".index")[0]
+	var recordings []any
+	for index := range copyCount {
+		item := maps.Clone(template)
+		item["id"], item["date_ns"] = fmt.Sprintf("%016x", copyCount-index), fmt.Sprint(int64(1+index)*int64(time.Hour))
+		s3.Copy(pageKey, strings.Replace(pageKey, template["id"].(string), item["id"].(string), 1))
+		recordings = append(recordings, item)
+	}
+	backup["recordings"] = recordings
+	text, err := json.Marshal(backup)
+	require.NoError(t, err)
+	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+		result, err := a.restoreIntoEmptyCluster(text, failOnConflict)
+		require.NoError(t, err)
+		require.Equal(t, registry.RestoreResult{Created: copyCount}, result.Recordings)
+		require.Equal(t, 1+copyCount, result.Created)
+		require.Len(t, result.Warnings, 1)
+		var restored struct{ Recordings []struct{ ID string } }
+		require.NoError(t, json.Unmarshal(createBackup(a.Cluster), &restored))
+		require.Len(t, restored.Recordings, copyCount)
+		require.True(t, slices.IsSortedFunc(restored.Recordings, func(a, b struct{ ID string }) int { return strings.Compare(b.ID, a.ID) }), "the order has changed")
+		orphans, err := a.Admin.ListOrphans(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []string{"news/" + template["id"].(string)}, orphans.Directories)
+	})
+}
