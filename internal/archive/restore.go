@@ -36,10 +36,10 @@ type RestoreOptions struct {
 // RestoreResult counts Backup.Recordings.
 type RestoreResult struct {
 	Created, Unchanged int
-	// Restricted items existed, and the backup has hidden them from some viewers.
-	Restricted int
+	// Merged items existed, and the backup has completed them or hidden them from some viewers.
+	Merged int
 	// The other items are skipped.
-	Deleted, WithoutChannel, WithoutFiles, Superseded int
+	Deleted, WithoutChannel, WithoutFiles, Superseded, InProgress int
 	// Unfinished counts the entries of Backup.Unfinished that the catalog lacks.
 	Unfinished int
 }
@@ -131,7 +131,7 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 		}
 		isSuperseded = createdAt < state.NewestBackupAt && !options.RevivesDeleted
 	}
-	var missing, restricted []*catalog.Item
+	var missing, merged []*catalog.Item
 	for _, item := range backup.Recordings {
 		item.Channel, item.State, item.Order, item.Window = options.ChannelIDs[item.ChannelName], catalog.StateReady, computeInheritedOrder(item), -1
 		target, _ := s.options.Registry.GetChannel(item.Channel)
@@ -139,10 +139,12 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 		switch existing := s.catalog.FindItem(item.ID); {
 		case existing != nil && !existing.IsListed():
 			result.Deleted++
-		case existing != nil && mergeRestrictions(existing, item) != existing: // Also if the channel has another key by now.
-			restricted = append(restricted, item)
+		case existing != nil && mergeItems(existing, item) != existing: // Also if the channel has another key by now.
+			merged = append(merged, item)
 		case item.Channel == 0 || existing != nil && existing.Channel != item.Channel:
 			result.WithoutChannel++
+		case existing != nil && existing.State == catalog.StateWriting:
+			result.InProgress++
 		case existing != nil:
 			result.Unchanged++
 		case isSuperseded:
@@ -151,10 +153,10 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 			missing = append(missing, item)
 		}
 	}
-	if err := s.storeRestoredItems(ctx, restricted, false); err != nil {
+	if err := s.storeRestoredItems(ctx, merged, false); err != nil {
 		return result, err
 	}
-	result.Restricted = len(restricted)
+	result.Merged = len(merged)
 	for chunk := range slices.Chunk(missing, restoreChunkSize) {
 		isFound, checkErr := s.findFiles(ctx, chunk)
 		var found []*catalog.Item
@@ -171,12 +173,16 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 	return result, nil
 }
 
-// mergeRestrictions returns current if saved hides it from no further viewer, and otherwise a changed copy.
-func mergeRestrictions(current, saved *catalog.Item) *catalog.Item {
+// mergeItems returns current if saved neither hides it from further viewers nor has further segments, and otherwise a changed copy.
+func mergeItems(current, saved *catalog.Item) *catalog.Item {
 	merged := *current
 	merged.IsWithdrawn = current.IsWithdrawn || saved.IsWithdrawn
 	merged.IsSigned = current.IsSigned || saved.IsSigned && current.IsInherited() // The channel's periods cover the cluster's own items.
-	if merged.IsWithdrawn == current.IsWithdrawn && merged.IsSigned == current.IsSigned {
+	// A recovery of the metadata ends a recording where the recovered log does. The later files still exist.
+	if current.Kind == catalog.KindRecording && current.State == catalog.StateReady && current.FirstSequence == saved.FirstSequence &&
+		recording.SumPages(saved.Pages).Count > recording.SumPages(current.Pages).Count {
+		merged.Pages = saved.Pages
+	} else if merged.IsWithdrawn == current.IsWithdrawn && merged.IsSigned == current.IsSigned {
 		return current
 	}
 	return &merged
@@ -194,7 +200,7 @@ func (s *Service) storeRestoredItems(ctx context.Context, items []*catalog.Item,
 	}
 	return s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
 		if current != nil {
-			return mergeRestrictions(current, saved[id])
+			return mergeItems(current, saved[id])
 		} else if createsItems {
 			return saved[id]
 		}

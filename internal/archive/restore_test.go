@@ -144,6 +144,16 @@ func TestRestoresInAnyOrderRevealNothing(t *testing.T) {
 	}
 }
 
+func TestRestoreCompletesARecordingThatARecoveryHasShortened(t *testing.T) {
+	f := newFixture(t)
+	f.addRecording(1, 0)
+	shorter, longer := f.copyBackup(), f.copyBackup()
+	longer.Recordings[0].Pages[0].Count++
+	require.Equal(t, RestoreResult{Merged: 1}, f.restoreBackup(longer, RestoreOptions{}))
+	require.Equal(t, RestoreResult{Unchanged: 1}, f.restoreBackup(shorter, RestoreOptions{}))
+	require.Equal(t, longer.Recordings[0].Pages, f.catalog.FindItem(1).Pages)
+}
+
 func TestRestoreRefusesAnotherArchive(t *testing.T) {
 	original := newFixture(t)
 	original.addRecording(1, 0)

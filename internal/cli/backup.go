@@ -82,7 +82,7 @@ func newRestoreCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1),
 	}
 	policy := command.Flags().String("on-conflict", string(registry.ConflictFail),
-		"for a channel, pool, ladder or setting that has another value: fail (and change nothing), skip or overwrite")
+		"for a channel, pool, ladder or setting that has another value: fail (and change nothing), skip, or overwrite (also a ban)")
 	revivesChannels := command.Flags().Bool("revive", false, "create the channels that a cluster in use lacks, with their old stream keys, and the recordings that a newer backup lacks")
 	replacesOriginal := command.Flags().Bool("replace-original", false, "confirm that the backup's cluster is gone, so that this one purges its recordings when they expire or are deleted")
 	hasFile := false

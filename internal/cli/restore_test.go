@@ -76,3 +76,10 @@ func TestRestoreWithoutAFileOnlyConfirmsTheReplacement(t *testing.T) {
 	requireFailure(t, "restore", "FILE is missing")
 	require.Contains(t, requireSuccess(t, "restore --replace-original"), "replaces the original")
 }
+
+func TestBackupNamesTheRemedyForAnExistingFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	selectNewCluster(t)
+	requireSuccess(t, "backup backup.json")
+	requireFailure(t, "backup backup.json", "on a schedule, use a name such as")
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -34,6 +35,9 @@ const (
 // it is always linearizable. What is modelled is when a call succeeds: it needs a leader, and takes
 // the simulated network's delays to that leader and from there to a majority of the members.
 type group struct {
+	// downtime is how long runElections sleeps at its next tick, in nanoseconds. No server may run meanwhile.
+	downtime atomic.Int64
+
 	store       *kvtest.Store
 	memberNames []string
 
@@ -120,6 +124,7 @@ func (g *group) isDeposed(leader *metadataClient) bool {
 func (g *group) runElections(ctx context.Context) {
 	var electionTime time.Time
 	monotonic.Repeat(ctx, tickInterval, func() {
+		time.Sleep(time.Duration(g.downtime.Swap(0)))
 		switch leader := g.getLeader(); {
 		case leader != nil && g.isDeposed(leader):
 			// The first candidate wins unless its log is the shorter one.

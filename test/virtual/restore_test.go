@@ -33,12 +33,13 @@ func createBackup(c *Cluster) []byte {
 	return backup
 }
 
-// skipTime stops the servers for duration, which is faster than to simulate them, and then lets two purges run.
+// skipTime stops the servers for duration, which is faster than to simulate them, and then lets a purge run.
 func skipTime(c *Cluster, duration time.Duration) {
 	for _, s := range c.Servers {
 		s.Kill()
 	}
-	time.Sleep(duration)
+	c.group.downtime.Store(int64(duration))
+	time.Sleep(duration + tickInterval)
 	for _, s := range c.Servers {
 		s.Start()
 	}

@@ -159,12 +159,13 @@ func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, opt
 		err = h.archive.ConfirmReplacement(ctx)
 	}
 	result.addRecordings(registry.RestoreResult{
-		Created: counts.Created, Unchanged: counts.Unchanged, Overwritten: counts.Restricted,
-		Skipped: counts.Deleted + counts.WithoutChannel + counts.WithoutFiles + counts.Superseded,
+		Created: counts.Created, Unchanged: counts.Unchanged, Overwritten: counts.Merged,
+		Skipped: counts.Deleted + counts.WithoutChannel + counts.WithoutFiles + counts.Superseded + counts.InProgress,
 	})
 	result.warnIf(counts.WithoutChannel > 0, "Recordings were skipped because their channel is missing, was deleted, or has another stream key than in the backup.")
 	result.warnIf(counts.WithoutFiles > 0, "Recordings were skipped because the archive lacks their files. They were purged or still in the spool, or archive.url is not the original's.")
 	result.warnIf(counts.Superseded > 0, "Recordings were skipped because a newer backup that was restored lacks them, so they may have been deleted. --revive adds them.")
+	result.warnIf(counts.InProgress > 0, "Recordings were skipped because this cluster has not yet ended them. Repeat the restore once they are ready.")
 	result.warnIf(counts.Created > 0 && !options.ReplacesOriginal, "%s", replacementAdvice)
 	result.warnIf(counts.Unfinished > 0,
 		"%d recordings were in progress at the backup, which cannot restore them. A later backup has those that have ended.", counts.Unfinished)

@@ -112,7 +112,7 @@ archive:
   # On several hosts, the directory must exist on a filesystem that all of them mount, and the URL needs ?shared=true.
   # If empty, no channel can be recorded or clipped, and evidence stays in the spool.
   url: ""
-  # Files are deleted this many days after they became ready. 0 keeps them for ever.
+  # Files are deleted this many days after they became ready. 0 keeps them for ever. A shorter value applies after 24 hours.
   retention_days: 30
   # This server's disk space for what the archive cannot take, out of that for segments, and at most half of it.
   # 0 is enough for five minutes of a tenth of the channels that the disk admits: a fifth with the default retention.
