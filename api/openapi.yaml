@@ -1691,7 +1691,10 @@ components:
             spool_limit_bytes: {type: integer}
             awaits_replacement: {type: boolean, description: No restored recording is purged until a restore with `replaces_original`.}
             shorter_retention_at: {type: string, format: date-time, description: When a shorter `archive.retention_days` begins to purge recordings.}
-            error: {type: string, description: "Why uploads fail, while they do."}
+            error: {type: string, description: "Why uploads or reads fail, while they do."}
+            purge_error: {type: string, description: "Why purges fail, while they do."}
+            keeps_purged_files: {type: boolean, description: "The bucket has versioning, and no known lifecycle rule that expires noncurrent versions."}
+            unknown_spool_directories: {type: array, items: {type: string}, description: "Up to ten CHANNEL/ID with spooled files that the catalog lacks. They are kept."}
         unresponsive: {type: array, items: {type: string}, description: "The servers that this one's writes do not wait for, although they would add a zone."}
         expiring_certificates:
           type: array

@@ -192,7 +192,12 @@ groups:
         expr: max by (job) (sparecast_archive_failing) > 0
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "Uploads to the archive fail, and recordings wait in the spool."}
+        annotations: {summary: "Recordings wait in the spool, or archived ones cannot be read."}
+      - alert: SparecastPurgesFailing
+        expr: max by (job) (sparecast_archive_purge_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: Expired and deleted recordings stay in the archive.}
       - alert: SparecastSpoolAlmostFull
         expr: max by (job) (sparecast_archive_spool_bytes / sparecast_archive_spool_limit_bytes) > 0.75
         labels: {severity: critical}

@@ -442,7 +442,18 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {job: sparecast-bad, severity: warning}
-            exp_annotations: {summary: "Uploads to the archive fail, and recordings wait in the spool."}
+            exp_annotations: {summary: "Recordings wait in the spool, or archived ones cannot be read."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_archive_purge_failing{job="sparecast-good"}', values: 0+0x35 1+0x4}
+      - {series: 'sparecast_archive_purge_failing{job="sparecast-bad"}', values: 0+0x20 1+0x19}
+    alert_rule_test:
+      - alertname: SparecastPurgesFailing
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: warning}
+            exp_annotations: {summary: Expired and deleted recordings stay in the archive.}
 
   - interval: 1m
     input_series:

@@ -32,8 +32,10 @@ const (
 	sampleItemCount = 9
 )
 
-// errWrongArchive is wrapped if this server is known not to have the cluster's archive.
-var errWrongArchive = errors.New("this server does not have the cluster's archive")
+var (
+	errWrongArchive = errors.New("this server does not have the cluster's archive")
+	errNoMetadata   = errors.New("the archive cannot be verified without the metadata store")
+)
 
 // markerRecord is empty until a server with archive.url has reached its bucket.
 type markerRecord struct {
@@ -71,7 +73,7 @@ func (s *storage) verifyArchive(ctx context.Context) error {
 	select {
 	case outcome := <-result:
 		if errors.Is(outcome.Err, errWrongArchive) {
-			s.recordFailure(outcome.Err)
+			s.recordFailure(ctx, outcome.Err)
 		}
 		return outcome.Err
 	case <-ctx.Done():
@@ -88,7 +90,7 @@ func (s *storage) findMarker(ctx context.Context) error {
 		}
 		switch {
 		case err != nil:
-			return fmt.Errorf("read the name of the archive's marker: %w", err)
+			return fmt.Errorf("%w: %w", errNoMetadata, err)
 		case s.bucket == nil && record.key != "":
 			return fmt.Errorf("%w: its archive.url is empty, expected %s", errWrongArchive, record.url)
 		case s.bucket == nil:
@@ -104,7 +106,7 @@ func (s *storage) findMarker(ctx context.Context) error {
 				Puts:       []kv.Entry{{Key: markerRecordKey, Value: wire.Append(nil, markerRecordVersion, &found)}},
 			})
 			if err != nil {
-				return fmt.Errorf("record the name of the archive's marker: %w", err)
+				return fmt.Errorf("%w: %w", errNoMetadata, err)
 			} else if !results[0].Succeeded {
 				continue
 			}
@@ -121,7 +123,7 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 		return key, err
 	}
 	if err := s.marker.catalog.Confirm(ctx); err != nil {
-		return "", err
+		return "", fmt.Errorf("%w: %w", errNoMetadata, err)
 	}
 	items := s.marker.catalog.ListAll()
 	archivedCount, missingCount, err := s.sampleItems(ctx, items)

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -23,12 +25,16 @@ func newMetrics(s *Service) *metrics {
 	addGauge("recordings", "Recordings that this server is writing.", s.recordingCount.Load)
 	addGauge("spool_bytes", "Size of this server's copies in the spool.", s.options.Spool.GetUsedBytes)
 	addGauge("spool_limit_bytes", "This server's quota for the spool.", s.options.Spool.GetQuota)
-	addGauge("failing", "1 while this server's uploads to archive.url fail.", func() int64 {
-		if s.storage.getFailure() != "" {
-			return 1
-		}
-		return 0
-	})
+	addFlag := func(name, help string, isSet func() bool) {
+		addGauge(name, help, func() int64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("failing", "1 while this server's uploads to archive.url or its reads fail.", func() bool { return s.storage.getFailure() != "" })
+	addFlag("purge_failing", "1 while this server's purges fail.", func() bool { return s.storage.purgeFailure.Load() != nil })
 	written := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "sparecast_archive_written_bytes_total", Help: "Size of the files written to the archive, and to the spool instead.",
 	}, []string{"destination"})
@@ -53,15 +59,24 @@ type Status struct {
 	Recordings      int   `json:"recordings"` // That this server is writing.
 	SpoolBytes      int64 `json:"spool_bytes"`
 	SpoolLimitBytes int64 `json:"spool_limit_bytes"`
-	// Error says why uploads fail, while they do.
-	Error string `json:"error,omitempty"`
+	// Error says why uploads or reads fail, while they do, and PurgeError why purges do.
+	Error      string `json:"error,omitempty"`
+	PurgeError string `json:"purge_error,omitempty"`
+	// KeepsPurgedFiles is set if the bucket's versioning outlasts purges.
+	KeepsPurgedFiles bool `json:"keeps_purged_files,omitempty"`
+	// UnknownSpoolDirectories are some of those in the spool that belong to no item of the catalog.
+	UnknownSpoolDirectories []string `json:"unknown_spool_directories,omitempty"`
 	PurgeStatus
 }
 
 // GetStatus needs no quorum. It returns nil while there is neither an archive nor evidence.
 func (s *Service) GetStatus() *Status {
-	if s.options.Bucket == nil && s.options.Spool.GetUsedBytes() == 0 {
+	if s.options.Bucket == nil && s.options.Spool.GetUsedBytes() == 0 && s.storage.getFailure() == "" {
 		return nil
 	}
-	return &Status{int(s.recordingCount.Load()), s.options.Spool.GetUsedBytes(), s.options.Spool.GetQuota(), s.storage.getFailure(), s.getPurgeStatus()}
+	return &Status{
+		Recordings: int(s.recordingCount.Load()), SpoolBytes: s.options.Spool.GetUsedBytes(), SpoolLimitBytes: s.options.Spool.GetQuota(),
+		Error: s.storage.getFailure(), PurgeError: *cmp.Or(s.storage.purgeFailure.Load(), new("")), KeepsPurgedFiles: s.storage.keepsPurgedFiles.Load(),
+		UnknownSpoolDirectories: *cmp.Or(s.storage.unknownDirectories.Load(), new([]string)), PurgeStatus: s.getPurgeStatus(),
+	}
 }

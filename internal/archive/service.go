@@ -140,6 +140,10 @@ func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { s.catalog.Run(ctx) })
 	group.Go(func() { s.followShards(ctx) })
+	group.Go(func() {
+		view, _ := s.options.Membership.GetView()
+		s.storage.runProbes(ctx, ".probe-"+view.Self.String())
+	})
 	group.Go(func() { s.runSpoolUploads(ctx) })
 	group.Go(func() { s.options.Spool.RunRepair(ctx, s.storage.mayLack) })
 	group.Go(func() { s.runPurges(ctx) })

@@ -39,6 +39,7 @@ type fixture struct {
 	// clockOffsets are those of the neighbors' clocks, in nanoseconds.
 	clockOffsets [2]atomic.Int64
 	retention    time.Duration
+	quota        spool.Quota
 }
 
 func (f *fixture) GetView() (*cluster.View, <-chan struct{}) { return &f.view, nil }
@@ -52,7 +53,10 @@ func (f *fixture) IsDeleted(_ context.Context, id channel.ID) (bool, error) {
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), retention: 30 * day}
-	f.view = cluster.View{Self: 9, HasQuorum: true, Servers: []cluster.Server{{ID: 9}}}
+	routes := http.NewServeMux()
+	self := httptest.NewServer(routes)
+	t.Cleanup(self.Close)
+	f.view = cluster.View{Self: 9, HasQuorum: true, Servers: []cluster.Server{{ID: 9, PeerURL: self.URL, State: cluster.StateServing}}}
 	for index := range f.clockOffsets {
 		neighbor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != string(getWallClock) {
@@ -68,9 +72,10 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
 	spooled, err := spool.Open(spool.Options{
-		Directory: vfstest.NewDisk(1).Mount(), GetQuota: func() spool.Quota { return spool.Quota{} }, MaxMemoryBytes: 1, Membership: f, Client: http.DefaultClient, Logger: logger,
+		Directory: vfstest.NewDisk(1).Mount(), GetQuota: func() spool.Quota { return f.quota }, MaxMemoryBytes: 1, Membership: f, Client: http.DefaultClient, Logger: logger,
 	})
 	require.NoError(t, err)
+	spooled.RegisterPeerRoutes(routes)
 	f.Service, err = New(Options{
 		Bucket: directory, Spool: spooled, GetRetention: func() time.Duration { return f.retention }, MaxUploadBytes: 1, MaxClipBytes: 1,
 		Store: kvtest.NewStore().NewClient(), Membership: f, Registry: f, PeerClient: http.DefaultClient, Logger: logger,

@@ -7,29 +7,22 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"path"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pocket-arena/sparecast/internal/archive/bucket"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
-	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/archive/transfer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	// requestTimeout is how long the bucket may take to answer, besides the transfer at minTransferRate bytes per second.
-	requestTimeout  = timing.Failover
-	minTransferRate = 4 << 20
+	// requestTimeout is how long the bucket may take to answer a request without a large body, and to continue a response.
+	requestTimeout = timing.Failover
 	// fullSpoolDelay is how long uploads wait after the spool has refused one. Each attempt reads a segment from a disk.
 	fullSpoolDelay = timing.Failover
-	// spoolUploadCount files at a time leave the spool. With 100 ms each, that is ten times what one server records.
-	spoolUploadCount = 16
 )
 
 // errUnavailable is all that a viewer learns about a failure of the storage.
@@ -46,8 +39,14 @@ type storage struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// failure is the error of a request since the last successful upload, or nil. While it is set, the spool is asked first.
-	failure atomic.Pointer[string]
+	// failure is the error of a request since the last successful probe, or nil. While it is set, the spool is asked first.
+	failure          atomic.Pointer[string]
+	failedRead       atomic.Pointer[failedRead]
+	keepsPurgedFiles atomic.Bool
+	// unknownDirectories are some of those with local copies whose item the catalog lacks.
+	unknownDirectories atomic.Pointer[[]string]
+	// hedgedWeight sums the uploads that continue although they are slow. New files go to the spool while they fill a window.
+	hedgedWeight atomic.Int64
 	// purgeFailure is the error of this server's latest pass of purges, or nil.
 	purgeFailure atomic.Pointer[string]
 	// spoolRetryAt is a value of monotonic.Now, or nil.
@@ -60,7 +59,9 @@ func newStorage(options Options, items *catalog.Catalog, metrics *metrics) *stor
 	return s
 }
 
-func (s *storage) getFailure() string { return *cmp.Or(s.failure.Load(), new("")) }
+func (s *storage) getFailure() string {
+	return cmp.Or(*cmp.Or(s.failure.Load(), new("")), cmp.Or(s.failedRead.Load(), &failedRead{}).message)
+}
 
 func (s *storage) isBucketHealthy() bool { return s.bucket != nil && s.failure.Load() == nil }
 
@@ -70,29 +71,27 @@ func (s *storage) isFull() bool {
 	return !s.isBucketHealthy() && retryAt != nil && monotonic.Now() < *retryAt
 }
 
-func (s *storage) putInBucket(ctx context.Context, key string, pieces ...[]byte) error {
-	size := bucket.SumSizes(pieces)
-	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(size)*time.Second/minTransferRate)
-	defer cancel()
+func (s *storage) putInBucket(ctx context.Context, key string, content *io.SectionReader) error {
 	err := s.confirmMarker(ctx)
 	if err == nil {
-		err = s.bucket.Put(putCtx, key, pieces...)
+		err = s.bucket.Upload(ctx, key, content)
 	}
 	if err == nil {
 		err = s.confirmMarker(ctx)
 	}
-	switch {
-	case err == nil:
-		if s.metrics.archivedBytes.Add(float64(size)); s.failure.Swap(nil) != nil {
-			s.logger.Info("requests to the archive succeed again")
-		}
-	case ctx.Err() == nil:
-		s.recordFailure(err)
+	if err == nil {
+		s.metrics.archivedBytes.Add(float64(content.Size()))
+	} else {
+		s.recordFailure(ctx, err)
 	}
 	return err
 }
 
-func (s *storage) recordFailure(err error) {
+// recordFailure ignores the errors that say nothing about the bucket.
+func (s *storage) recordFailure(ctx context.Context, err error) {
+	if ctx.Err() != nil || errors.Is(err, errNoMetadata) {
+		return
+	}
 	if s.failure.Swap(new(err.Error())) == nil {
 		s.logger.Warn("a request to the archive failed; using the spool", "error", err)
 	}
@@ -122,24 +121,6 @@ func selectPutMode(item *catalog.Item, class spool.Class) putMode {
 	return putMode{class: class}
 }
 
-// putFile returns once the bucket or the spool has the file.
-func (s *storage) putFile(ctx context.Context, key string, data []byte, mode putMode) error {
-	header := buildFileHeader(key, data)
-	if !mode.isLate && s.isBucketHealthy() && s.putInBucket(ctx, key, header, data) == nil {
-		return nil
-	}
-	err := s.spool.Put(ctx, key, slices.Concat(header, data), mode.class)
-	switch {
-	case err == nil:
-		s.metrics.spooledBytes.Add(float64(len(data)))
-	case mode.isLate && s.isBucketHealthy():
-		return s.putInBucket(ctx, key, header, data)
-	case errors.Is(err, spool.ErrFull):
-		s.spoolRetryAt.Store(new(monotonic.Now() + fullSpoolDelay))
-	}
-	return err
-}
-
 func (s *storage) checkBucket(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -154,18 +135,7 @@ func (s *storage) putSmallFile(ctx context.Context, key, content string) error {
 
 // mayLack reports whether the bucket is not known to have a file.
 func (s *storage) mayLack(ctx context.Context, key string) bool {
-	return !s.isBucketHealthy() || s.checkBucket(ctx, key) != nil
-}
-
-// openedFile ends its request when it is closed.
-type openedFile struct {
-	io.ReadCloser
-	cancel func()
-}
-
-func (f openedFile) Close() error {
-	defer f.cancel()
-	return f.ReadCloser.Close()
+	return !s.isBucketHealthy() || s.checkBucket(ctx, key) != nil || s.confirmMarker(ctx) != nil
 }
 
 // openFile returns the content that putFile has stored. The error wraps ErrNotFound or errUnavailable.
@@ -196,8 +166,9 @@ func (s *storage) reportCorruption(err error) {
 func (s *storage) openRange(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error) {
 	bucketErr := bucket.ErrNotFound
 	openBucket := func() {
-		if body, size, bucketErr = openWithTimeout(ctx, s.bucket.Open, key, offset); bucketErr != nil && !errors.Is(bucketErr, bucket.ErrNotFound) && ctx.Err() == nil {
-			s.recordFailure(bucketErr)
+		if body, size, bucketErr = s.openInBucket(ctx, key, offset); bucketErr != nil && !errors.Is(bucketErr, bucket.ErrNotFound) && ctx.Err() == nil {
+			s.recordFailure(ctx, bucketErr)
+			s.failedRead.Store(&failedRead{key, bucketErr.Error()})
 		}
 	}
 	if s.isBucketHealthy() {
@@ -205,7 +176,7 @@ func (s *storage) openRange(ctx context.Context, key string, offset int64) (body
 			return body, size, nil
 		}
 	}
-	if body, size, err = openWithTimeout(ctx, s.spool.Open, key, offset); err == nil {
+	if body, size, err = s.spool.Open(ctx, key, offset); err == nil {
 		return body, size, nil
 	}
 	if s.bucket != nil && errors.Is(bucketErr, bucket.ErrNotFound) {
@@ -221,24 +192,15 @@ func (s *storage) openRange(ctx context.Context, key string, offset int64) (body
 	return nil, 0, errUnavailable
 }
 
-// openWithTimeout bounds the time until the response, but not that of reading it.
-func openWithTimeout(ctx context.Context, open func(context.Context, string, int64) (io.ReadCloser, int64, error), key string, offset int64) (io.ReadCloser, int64, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(requestTimeout, cancel)
-	body, size, err := open(ctx, key, offset)
-	if !timer.Stop() && err != nil {
-		err = fmt.Errorf("no response for %s within %v", key, requestTimeout)
+func (s *storage) openInBucket(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
+	body, size, err := transfer.Receive(ctx, requestTimeout, func(ctx context.Context) (io.ReadCloser, int64, error) { return s.bucket.Open(ctx, key, offset) })
+	if errors.Is(err, transfer.ErrSilent) {
+		err = fmt.Errorf("read %s: %w", key, err)
 	}
-	if err != nil {
-		cancel()
-		return nil, 0, err
-	}
-	return openedFile{body, cancel}, size, nil
+	return body, size, err
 }
 
 func (s *storage) readFile(ctx context.Context, key string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*timing.Session)
-	defer cancel()
 	file, err := s.openFile(ctx, key)
 	if err != nil {
 		return nil, err
@@ -249,58 +211,4 @@ func (s *storage) readFile(ctx context.Context, key string) ([]byte, error) {
 		return nil, err
 	}
 	return data, nil
-}
-
-// runSpoolUploads moves this server's copies to the bucket, and finds out when that works again.
-func (s *Service) runSpoolUploads(ctx context.Context) {
-	if s.options.Bucket != nil {
-		s.probeBucket(ctx) // Wrong credentials show before the first recording.
-	}
-	monotonic.Repeat(ctx, timing.Failure, func() {
-		if s.options.Bucket != nil && s.storage.failure.Load() != nil {
-			s.probeBucket(ctx)
-		}
-		// An item precedes its files, so one that the catalog lacks after this list was purged.
-		keys := s.options.Spool.ListLocalKeys()
-		if len(keys) == 0 || s.catalog.Confirm(ctx) != nil {
-			return
-		}
-		var group errgroup.Group
-		group.SetLimit(spoolUploadCount)
-		for _, key := range keys {
-			var id recording.ID
-			_ = id.UnmarshalText([]byte(path.Base(path.Dir(key)))) // No item has ID 0.
-			if item := s.catalog.FindItem(id); item == nil || item.State == catalog.StatePurging {
-				_ = s.options.Spool.RemoveLocal(key) // The next start finds a file that remains.
-			} else if s.storage.isBucketHealthy() && !s.options.IsSaturated() && ctx.Err() == nil {
-				group.Go(func() error { return s.storage.uploadSpooledFile(ctx, key) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			s.options.Logger.Debug("uploading a spooled file failed", "error", err)
-		}
-	})
-}
-
-// probeBucket sets or clears the storage's failure. No channel's name starts with a dot.
-func (s *Service) probeBucket(ctx context.Context) {
-	view, _ := s.options.Membership.GetView()
-	directory := ".probe-" + view.Self.String()
-	if s.storage.putInBucket(ctx, directory+"/probe", []byte("probe")) != nil {
-		return
-	}
-	deleteCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if err := s.options.Bucket.DeleteDirectory(deleteCtx, directory); err != nil && ctx.Err() == nil {
-		s.options.Logger.Warn("deleting from the archive failed; purging needs the rights to list and delete objects", "error", err)
-	}
-}
-
-func (s *storage) uploadSpooledFile(ctx context.Context, key string) error {
-	if s.mayLack(ctx, key) { // The other holder may have been first.
-		if err := s.spool.ReadLocal(ctx, key, func(content []byte) error { return s.putInBucket(ctx, key, content) }); err != nil {
-			return err
-		}
-	}
-	return s.spool.RemoveLocal(key)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/archive/bucket"
 	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 const (
@@ -44,6 +45,7 @@ func (s *server) buildArchive() (err error) {
 	}
 	s.spool, err = spool.Open(spool.Options{
 		Directory: directory, MaxMemoryBytes: s.capacity.bufferBytes / 16, Membership: s.membership, Client: s.credentials.NewDataClient(), Logger: s.logger,
+		IsDiskFailing: func() bool { return s.replica.GetStatus().Failing },
 		GetQuota: func() spool.Quota {
 			_, quota, _ := s.divideDisk() // It is 0 until the filesystem has reported its space.
 			return quota
@@ -58,6 +60,11 @@ func (s *server) buildArchive() (err error) {
 		s.admin.SetArchive(s.archive)
 	}
 	return err
+}
+
+func (s *server) addSpoolCounts(status *replica.Status) {
+	status.UnderReplicated += s.spool.CountUnderReplicated()
+	status.Corruptions += s.spool.CountCorruptions()
 }
 
 // divideDisk returns the space of the object store, by which admission counts, and the spool's quota. Without

@@ -116,7 +116,7 @@ func (s *server) buildStorage() (err error) {
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
 		Membership: s.membership, Health: s.health, IsCPUBusy: s.admission.IsCPUBusy, AreLinksBusy: s.health.AreLinksBusy, HasLongQueues: s.health.HasLongQueues,
-		GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
+		GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(), AddSpoolCounts: s.addSpoolCounts,
 		Format: &s.format, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

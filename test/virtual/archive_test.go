@@ -21,12 +21,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 )
 
 // archiveCluster has an S3 server, and a channel news whose numbered segments each have other bytes.
 type archiveCluster struct {
 	*Cluster
 	s3        *s3test.Memory
+	s3Host    *nettest.Host
 	streamKey string
 
 	mutex sync.Mutex
@@ -46,7 +48,8 @@ func testWithBucket(t *testing.T, options Options, s3 *s3test.Memory, test func(
 		}
 	}
 	Test(t, options, func(t *testing.T, c *Cluster) {
-		process := c.Network.AddHost("bucket").StartProcess()
+		host := c.Network.AddHost("bucket")
+		process := host.StartProcess()
 		listener, err := process.Listen("bucket:80")
 		require.NoError(t, err)
 		server := &http.Server{Handler: s3, ReadHeaderTimeout: time.Minute}
@@ -55,7 +58,7 @@ func testWithBucket(t *testing.T, options Options, s3 *s3test.Memory, test func(
 			process.Kill()
 			require.NoError(t, server.Close())
 		})
-		a := &archiveCluster{Cluster: c, s3: s3}
+		a := &archiveCluster{Cluster: c, s3: s3, s3Host: host}
 		a.streamKey = createChannel(c, "news")
 		c.WaitUntil("the archive answers", func() bool { return len(a.listProblems()) == 0 })
 		test(t, a)

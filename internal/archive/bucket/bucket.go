@@ -13,14 +13,21 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
+
+// silenceTimeout ends an upload. It covers several retransmissions on a congested link.
+const silenceTimeout = timing.Session
 
 // ErrNotFound means that the bucket answered, and has no such file.
 var ErrNotFound = errors.New("file is not in the archive")
 
 // Bucket is safe for concurrent use. A key has the form DIRECTORY/.../NAME.
 type Bucket interface {
-	// Put returns once the whole file is durable, which is the concatenation of pieces. Whatever its result, it does not read them after it has returned.
+	// Upload returns once the whole file is durable. It times out only without progress. Whatever its result, it does not read content afterward.
+	Upload(ctx context.Context, key string, content *io.SectionReader) error
+	// Put is Upload for the concatenation of pieces.
 	Put(ctx context.Context, key string, pieces ...[]byte) error
 	// Open returns the bytes of a file from offset on, and their number.
 	Open(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error)
@@ -30,16 +37,10 @@ type Bucket interface {
 	ListDirectories(ctx context.Context, directory string) ([]string, error)
 	// DeleteDirectory deletes every file whose key starts with directory + "/".
 	DeleteDirectory(ctx context.Context, directory string) error
+	// KeepsDeletedFiles reports whether the bucket has versioning, and no known rule that expires the former versions.
+	KeepsDeletedFiles(ctx context.Context) (bool, error)
 	// IsDirectory reports whether an unmount can replace the bucket with an empty one between two calls.
 	IsDirectory() bool
-}
-
-// SumSizes returns the size of the file that Put makes of pieces.
-func SumSizes(pieces [][]byte) (size int64) {
-	for _, piece := range pieces {
-		size += int64(len(piece))
-	}
-	return size
 }
 
 // Location is a parsed archive URL.
@@ -92,7 +93,7 @@ func ParseURL(text string) (location Location, err error) {
 
 // Options configure the access to S3.
 type Options struct {
-	// CredentialsFile has the format of ~/.aws/credentials. If it is empty, the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY apply.
+	// CredentialsFile has the format of ~/.aws/credentials, and may be renewed. If it is empty, the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY apply.
 	CredentialsFile string
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
 }

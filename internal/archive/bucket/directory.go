@@ -10,7 +10,7 @@ import (
 	"path"
 	"path/filepath"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/archive/transfer"
 )
 
 // maxSystemCalls bounds the threads that a hung filesystem can block.
@@ -81,8 +81,14 @@ func (b *directoryBucket) createDirectory(key string) error {
 }
 
 func (b *directoryBucket) Put(ctx context.Context, key string, pieces ...[]byte) error {
-	body := httpapi.NewLentBody(pieces...)
-	defer body.Revoke()
+	return b.Upload(ctx, key, transfer.NewMemory(pieces...).NewReader())
+}
+
+func (b *directoryBucket) Upload(ctx context.Context, key string, content *io.SectionReader) error {
+	return transfer.Send(ctx, content, silenceTimeout, func(ctx context.Context, body io.Reader) error { return b.writeFile(ctx, key, body) })
+}
+
+func (b *directoryBucket) writeFile(ctx context.Context, key string, body io.Reader) error {
 	return b.runOperation(ctx, func() error {
 		if err := b.createDirectory(path.Dir(key)); err != nil {
 			return err
@@ -137,3 +143,5 @@ func (b *directoryBucket) DeleteDirectory(ctx context.Context, directory string)
 }
 
 func (b *directoryBucket) IsDirectory() bool { return true }
+
+func (b *directoryBucket) KeepsDeletedFiles(context.Context) (bool, error) { return false, nil }

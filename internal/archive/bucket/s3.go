@@ -4,23 +4,25 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/archive/transfer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-// maxAttemptCount lets the library repeat a request that found its idle connection closed. The caller spools the rest.
+// maxAttemptCount covers a closed idle connection, and a server's occasional error. The caller spools the rest.
 const maxAttemptCount = 2
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -28,43 +30,33 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type s3Bucket struct {
 	client   minio.Core
 	location Location
-	redactor *strings.Replacer
+	provider *credentialsProvider
 }
 
 func openS3(location Location, options Options) (Bucket, error) {
-	provider := credentials.NewEnvAWS()
-	if options.CredentialsFile != "" {
-		provider = credentials.NewFileAWSCredentials(options.CredentialsFile, "default")
-	}
-	keys, err := provider.GetWithContext(nil)
-	if _, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+	provider, err := newCredentialsProvider(options.CredentialsFile)
+	if err != nil {
 		return nil, err
-	} else if err != nil || keys.AccessKeyID == "" || keys.SecretAccessKey == "" { // A syntax error would quote the file.
-		return nil, errors.New("s3:// needs secrets.archive_credentials_file with aws_access_key_id and aws_secret_access_key under [default], " +
-			"or else the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	isSecure := location.Endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(isSecure)
 	if err != nil {
 		return nil, err
 	}
-	transport.Proxy, transport.MaxIdleConnsPerHost = nil, transport.MaxIdleConns // A proxy for webhooks would not carry the video.
-	transport.DialContext = options.DialContext
+	transport.Proxy, transport.MaxIdleConnsPerHost = nil, transport.MaxIdleConns    // A proxy for webhooks would not carry the video.
+	transport.DialContext, transport.ResponseHeaderTimeout = options.DialContext, 0 // A large file may take longer to be confirmed.
 	client, err := minio.NewCore(location.Endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken), Secure: isSecure, Region: location.Region,
+		Creds: credentials.New(provider), Secure: isSecure, Region: location.Region,
 		Transport: transport, MaxRetries: maxAttemptCount,
 	})
 	if err != nil {
 		return nil, err
 	}
-	const mask = "[credential]"
-	redactor := strings.NewReplacer(keys.SecretAccessKey, mask, keys.AccessKeyID, mask, cmp.Or(keys.SessionToken, mask), mask)
-	return &s3Bucket{*client, location, redactor}, nil
+	return &s3Bucket{*client, location, provider}, nil
 }
 
 func (b *s3Bucket) getObjectName(key string) string { return path.Join(b.location.Prefix, key) }
 
-// convertError removes the credentials, which some servers quote in a refusal.
 func (b *s3Bucket) convertError(operation, key string, err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case err == nil:
@@ -72,22 +64,36 @@ func (b *s3Bucket) convertError(operation, key string, err error) error {
 	case response.StatusCode == http.StatusNotFound && response.Code == minio.NoSuchKey:
 		return ErrNotFound
 	}
-	return fmt.Errorf("S3 %s %s: %s", operation, key, b.redactor.Replace(err.Error()))
+	return fmt.Errorf("S3 %s %s: %s", operation, key, b.provider.redactText(err.Error()))
 }
 
-// Put signs a CRC-32C of the content. SHA-256 or MD5 would cost more CPU time than the rest of the upload.
 func (b *s3Bucket) Put(ctx context.Context, key string, pieces ...[]byte) error {
-	body := httpapi.NewLentBody(pieces...)
-	defer body.Revoke()
-	var crc uint32
-	for _, piece := range pieces {
-		crc = crc32.Update(crc, castagnoli, piece)
+	return b.Upload(ctx, key, transfer.NewMemory(pieces...).NewReader())
+}
+
+// Upload signs a CRC-32C of the content. SHA-256 or MD5 would cost more CPU time than the rest of the upload.
+func (b *s3Bucket) Upload(ctx context.Context, key string, content *io.SectionReader) error {
+	crc := crc32.New(castagnoli)
+	if _, err := io.Copy(crc, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return err
 	}
-	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
-	_, err := b.client.PutObject(ctx, b.location.Bucket, b.getObjectName(key), body, SumSizes(pieces), "", "", minio.PutObjectOptions{
-		DisableContentSha256: true, UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): checksum},
-	})
-	return b.convertError("PUT", key, err)
+	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): base64.StdEncoding.EncodeToString(crc.Sum(nil))}}
+	for attemptCount := 1; ; attemptCount++ { // The library repeats only the requests without a body.
+		err := transfer.Send(ctx, content, silenceTimeout, func(ctx context.Context, body io.Reader) error {
+			_, err := b.client.PutObject(ctx, b.location.Bucket, b.getObjectName(key), body, content.Size(), "", "", options)
+			return err
+		})
+		if attemptCount == maxAttemptCount || !isRetryable(err) || !monotonic.Sleep(ctx, timing.Tick) {
+			return b.convertError("PUT", key, err)
+		}
+	}
+}
+
+// isRetryable accepts a broken connection, which has no status, and a server's temporary error.
+func isRetryable(err error) bool {
+	response := minio.ToErrorResponse(err)
+	isTemporary := response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || response.Code == "RequestTimeout"
+	return isTemporary || err != nil && response.StatusCode == 0 && !errors.Is(err, transfer.ErrSilent)
 }
 
 func (b *s3Bucket) Open(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
@@ -123,3 +129,19 @@ func (b *s3Bucket) DeleteDirectory(ctx context.Context, directory string) error 
 }
 
 func (b *s3Bucket) IsDirectory() bool { return false }
+
+func (b *s3Bucket) KeepsDeletedFiles(ctx context.Context) (bool, error) {
+	versioning, err := b.client.GetBucketVersioning(ctx, b.location.Bucket)
+	if err != nil || !versioning.Enabled() {
+		return false, b.convertError("GET", "?versioning", err)
+	}
+	configuration, err := b.client.GetBucketLifecycle(ctx, b.location.Bucket)
+	if err != nil { // It has none, or the credentials may not read it.
+		return true, ctx.Err()
+	}
+	return !slices.ContainsFunc(configuration.Rules, func(rule lifecycle.Rule) bool {
+		filter, expiration := rule.RuleFilter, rule.NoncurrentVersionExpiration
+		isUnconditional := filter.And.IsEmpty() && filter.Tag.IsEmpty() && filter.ObjectSizeLessThan+filter.ObjectSizeGreaterThan == 0 && expiration.NewerNoncurrentVersions == 0
+		return rule.Status == "Enabled" && isUnconditional && !expiration.IsDaysNull() && strings.HasPrefix(b.location.Prefix+"/", cmp.Or(filter.Prefix, rule.Prefix))
+	}), nil
+}

@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -10,14 +9,17 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/batch"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
 
@@ -29,43 +31,68 @@ const (
 	keySeparator = "~"
 	// classSeparator follows the class, with which a file's name starts.
 	classSeparator = "+"
+	// writeChunkSize is the memory that one write holds.
+	writeChunkSize = 1 << 20
 )
-
-type fileState struct {
-	size                 int64 // On the disk.
-	class                Class
-	storedAt, verifiedAt time.Time
-	// These are results of describeServers: the one with which the file's writer chose its holders, and the one
-	// with which another copy was last found.
-	writerServers, verifiedServers string
-}
 
 // putHeader describes a body.
 type putHeader struct {
-	contentSize   int64
-	checksum      uint64
-	class         Class
+	contentSize int64
+	checksum    uint64
+	class       Class
+	// writer is the server that sends the body, or 0. writerServers is the result of describeServers with which it chose the holders.
+	writer        cluster.ServerID
 	writerServers string
+}
+
+// localFile is one copy. A key that is removed and written again gets another localFile.
+type localFile struct {
+	key           string
+	size          int64 // On the disk.
+	class         Class
+	storedAt      time.Time
+	writer        cluster.ServerID
+	writerServers string
+
+	// disk.mutex guards the other fields.
+	isDurable  bool
+	damage     error // Of the latest read.
+	verifiedAt time.Time
+	survey     survey
+}
+
+// CountObjects implements scrub.Unit.
+func (*localFile) CountObjects() int { return 1 }
+
+func (f *localFile) formatName() string {
+	return strings.ReplaceAll(string(f.class)+classSeparator+f.key, "/", keySeparator)
 }
 
 // disk holds this server's copies.
 type disk struct {
-	directory vfs.Directory
-	getQuota  func() Quota
-	// Reads have their own memory, which a slow upload to the archive may hold.
-	readMemory, writeMemory *semaphore.Weighted
-	maxMemoryBytes          int64
-	directorySyncs          *batch.Group[struct{}, struct{}]
+	directory      vfs.Directory
+	getQuota       func() Quota
+	writeMemory    *semaphore.Weighted
+	directorySyncs *batch.Group[struct{}, struct{}]
+	verifications  singleflight.Group
+	// reportDamage is called when an intact copy turns out to be corrupt or unreadable.
+	reportDamage    func(key string, err error)
+	corruptionCount atomic.Int64
+	// hasHadDamage makes each write read its file back, so that repair does not trust a disk that can only write.
+	hasHadDamage atomic.Bool
 
+	// namesMutex keeps the directory equal to files: opening a removed file would create it again. It precedes mutex.
+	namesMutex sync.RWMutex
+	// mutex is never held during an access to the disk.
 	mutex sync.Mutex
-	files map[string]fileState // By key.
-	usage usage                // Includes the writes in progress.
+	files map[string]*localFile // By key.
+	usage usage                 // Includes the writes in progress.
 }
 
 func openDisk(options Options) (*disk, error) {
 	d := &disk{
-		directory: options.Directory, getQuota: options.GetQuota, files: map[string]fileState{},
-		readMemory: semaphore.NewWeighted(options.MaxMemoryBytes), writeMemory: semaphore.NewWeighted(options.MaxMemoryBytes), maxMemoryBytes: options.MaxMemoryBytes,
+		directory: options.Directory, getQuota: options.GetQuota, files: map[string]*localFile{},
+		writeMemory: semaphore.NewWeighted(max(options.MaxMemoryBytes, writeChunkSize)),
 	}
 	d.directorySyncs = batch.NewGroup(timing.Tick, timing.Failure, func([]struct{}) ([]struct{}, error) { return make([]struct{}, 1), d.directory.Sync() })
 	names, err := d.directory.ListNames()
@@ -80,14 +107,10 @@ func openDisk(options Options) (*disk, error) {
 			return err
 		}))
 		class, key, _ := strings.Cut(strings.ReplaceAll(name, keySeparator, "/"), classSeparator)
-		d.files[key] = fileState{size: size, class: Class(class)}
+		d.files[key] = &localFile{key: key, size: size, class: Class(class), isDurable: true}
 		d.usage.addBytes(size, Class(class))
 	}
 	return d, err
-}
-
-func formatFileName(key string, class Class) string {
-	return strings.ReplaceAll(string(class)+classSeparator+key, "/", keySeparator)
 }
 
 func computeFileSize(contentSize int64) int64 {
@@ -102,25 +125,14 @@ func (d *disk) useFile(name string, use func(vfs.File) error) error {
 	return errors.Join(use(file), file.Close())
 }
 
-// useMemory lends aligned memory. A file that exceeds the limit takes all of it.
-func (d *disk) useMemory(ctx context.Context, limit *semaphore.Weighted, size int64, use func(memory []byte) error) error {
-	if err := limit.Acquire(ctx, min(size, d.maxMemoryBytes)); err != nil {
-		return err
-	}
-	defer limit.Release(min(size, d.maxMemoryBytes))
-	memory, err := buffer.MapMemory(int(size))
-	if err != nil {
-		return err
-	}
-	defer buffer.UnmapMemory(memory)
-	return use(memory)
-}
-
-func (d *disk) findFile(key string) (fileState, bool) {
+// findFile returns ErrNotFound, or a durable copy with its damage, which wraps ErrNotFound if it is corrupt.
+func (d *disk) findFile(key string) (*localFile, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	state, exists := d.files[key]
-	return state, exists
+	if file := d.files[key]; file != nil && file.isDurable {
+		return file, file.damage
+	}
+	return nil, ErrNotFound
 }
 
 // reserveSpace adds size to the used bytes if the quota allows it. A negative size always succeeds.
@@ -137,92 +149,124 @@ func (d *disk) reserveSpace(size int64, class Class) error {
 
 // writeFile stores body. A file gets its name only once its content is durable.
 func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header putHeader) error {
-	contentSize, checksum := header.contentSize, header.checksum
-	size := computeFileSize(contentSize)
-	if _, exists := d.findFile(key); exists { // Any content that a key has had is valid.
+	if existing, err := d.findFile(key); existing != nil && err != nil {
+		return fmt.Errorf("a damaged copy of %s waits for its removal", key)
+	} else if existing != nil { // Any content that a key has had is valid.
 		_, err := io.Copy(io.Discard, body)
 		return err
 	}
-	if err := d.reserveSpace(size, header.class); err != nil {
+	file := &localFile{key: key, size: computeFileSize(header.contentSize), class: header.class, writer: header.writer, writerServers: header.writerServers}
+	if err := d.reserveSpace(file.size, file.class); err != nil {
 		return err
 	}
 	temporaryName := temporaryPrefix + rand.Text()
-	err := d.useMemory(ctx, d.writeMemory, size, func(memory []byte) error {
-		if _, err := io.ReadFull(body, memory[:contentSize]); err != nil || object.ComputeChecksum(memory[:contentSize]) != checksum {
-			return cmp.Or(err, fmt.Errorf("body does not have checksum %x", checksum))
-		}
-		binary.LittleEndian.PutUint64(memory[size-trailerSize:], uint64(contentSize))
-		binary.LittleEndian.PutUint64(memory[size-trailerSize/2:], checksum)
-		return d.useFile(temporaryName, func(file vfs.File) error { return errors.Join(file.WriteVectorAt([][]byte{memory}, 0), file.Sync()) })
-	})
+	var named *localFile
+	err := d.writeContent(ctx, temporaryName, body, header)
 	if err == nil {
-		err = d.directory.Rename(temporaryName, formatFileName(key, header.class))
+		named, err = d.nameFile(temporaryName, file)
+	}
+	if named != file {
+		_ = d.directory.Remove(temporaryName) // Otherwise the next start removes it.
+		err = errors.Join(err, d.reserveSpace(-file.size, file.class))
 	}
 	if err != nil {
-		_ = d.directory.Remove(temporaryName) // Otherwise the next start removes it.
-		return errors.Join(err, d.reserveSpace(-size, header.class))
+		return err
 	}
 	if _, err := d.directorySyncs.Do(context.WithoutCancel(ctx), struct{}{}); err != nil {
-		return errors.Join(err, d.reserveSpace(-size, header.class)) // The next start counts the file, if it has survived.
+		return errors.Join(err, d.removeFile(named, func() bool { return !named.isDurable }))
+	}
+	if d.hasHadDamage.Load() {
+		if err := d.verifyFile(ctx, named); err != nil {
+			return errors.Join(fmt.Errorf("read %s back: %s", key, err.Error()), d.removeFile(named, func() bool { return !named.isDurable }))
+		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.usage.addBytes(-d.files[key].size, header.class)
-	d.files[key] = fileState{size: size, class: header.class, storedAt: time.Now(), writerServers: header.writerServers}
+	if named.isDurable = true; d.files[key] != named {
+		return fmt.Errorf("%s was removed during its write", key)
+	}
 	return nil
 }
 
-// readFile passes the verified content to use, which must not retain it. It drops a corrupt copy.
-func (d *disk) readFile(ctx context.Context, key string, use func(content []byte) error) error {
-	state, exists := d.findFile(key)
-	if !exists {
-		return ErrNotFound
+// writeContent holds one chunk at a time, so a large file or a slow sender delays no other write.
+func (d *disk) writeContent(ctx context.Context, name string, body io.Reader, header putHeader) error {
+	size := computeFileSize(header.contentSize)
+	chunkSize := min(size, writeChunkSize)
+	if err := d.writeMemory.Acquire(ctx, chunkSize); err != nil {
+		return err
 	}
-	return d.useMemory(ctx, d.readMemory, max(state.size, buffer.Alignment), func(memory []byte) error {
-		err := d.useFile(formatFileName(key, state.class), func(file vfs.File) error {
-			_, err := file.ReadAt(memory, 0)
-			return err
-		})
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
+	defer d.writeMemory.Release(chunkSize)
+	memory, err := buffer.MapMemory(int(chunkSize))
+	if err != nil {
+		return err
+	}
+	defer buffer.UnmapMemory(memory)
+	return d.useFile(name, func(file vfs.File) error {
+		hasher := xxh3.New()
+		for offset := int64(0); offset < size; offset += chunkSize {
+			chunk := memory[:min(chunkSize, size-offset)]
+			content := chunk[:min(int64(len(chunk)), max(0, header.contentSize-offset))]
+			if _, err := io.ReadFull(body, content); err != nil {
+				return err
+			}
+			_, _ = hasher.Write(content) // It never fails.
+			if clear(chunk[len(content):]); offset+chunkSize >= size {
+				binary.LittleEndian.PutUint64(chunk[len(chunk)-trailerSize:], uint64(header.contentSize))
+				binary.LittleEndian.PutUint64(chunk[len(chunk)-trailerSize/2:], header.checksum)
+			}
+			if err := file.WriteVectorAt([][]byte{chunk}, offset); err != nil {
+				return err
+			}
 		}
-		trailer := memory[len(memory)-trailerSize:]
-		contentSize := binary.LittleEndian.Uint64(trailer)
-		if err != nil || contentSize > uint64(len(memory)) || object.ComputeChecksum(memory[:contentSize]) != binary.LittleEndian.Uint64(trailer[trailerSize/2:]) {
-			return errors.Join(fmt.Errorf("%w: its copy is corrupt, or was just removed", ErrNotFound), d.removeFile(key, state.class))
+		if hasher.Sum64() != header.checksum {
+			return fmt.Errorf("body does not have checksum %x", header.checksum)
 		}
-		return use(memory[:contentSize])
+		return file.Sync()
 	})
 }
 
-// removeFile needs no sync: a file that returns after a power loss is only uploaded again. The class
-// is a parameter because a read can create the file again, empty, after another call has removed its state.
-func (d *disk) removeFile(key string, class Class) error {
-	d.mutex.Lock()
-	state := d.files[key]
-	d.usage.addBytes(-state.size, state.class)
-	delete(d.files, key)
-	d.mutex.Unlock()
-	return d.directory.Remove(formatFileName(key, class))
-}
-
-// listKeys returns the keys that isSelected accepts, in an order that differs between calls and servers.
-func (d *disk) listKeys(isSelected func(fileState) bool) (keys []string) {
+// nameFile returns the copy that has the key, which is another one if a concurrent write was first.
+func (d *disk) nameFile(temporaryName string, file *localFile) (*localFile, error) {
+	d.namesMutex.Lock()
+	defer d.namesMutex.Unlock()
+	if existing := d.files[file.key]; existing != nil {
+		return existing, nil
+	}
+	if err := d.directory.Rename(temporaryName, file.formatName()); err != nil {
+		return nil, err
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for key, state := range d.files {
-		if isSelected(state) {
-			keys = append(keys, key)
+	file.storedAt, file.verifiedAt, d.files[file.key] = time.Now(), time.Now(), file
+	return file, nil
+}
+
+// removeFile removes file if it still exists and isDue, which runs under the mutex, holds. It needs no
+// sync: a file that returns after a power loss is only uploaded again.
+func (d *disk) removeFile(file *localFile, isDue func() bool) error {
+	d.namesMutex.Lock()
+	defer d.namesMutex.Unlock()
+	d.mutex.Lock()
+	isRemoved := d.files[file.key] == file && isDue()
+	if isRemoved {
+		d.usage.addBytes(-file.size, file.class)
+		delete(d.files, file.key)
+	}
+	d.mutex.Unlock()
+	if !isRemoved {
+		return nil
+	}
+	return d.directory.Remove(file.formatName())
+}
+
+// listFiles returns the durable copies that isSelected, which runs under the mutex, accepts. Their order differs between calls and servers.
+func (d *disk) listFiles(isSelected func(*localFile) bool) (files []*localFile) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, file := range d.files {
+		if file.isDurable && isSelected(file) {
+			files = append(files, file)
 		}
 	}
-	return keys
-}
-
-func (d *disk) markVerified(key, servers string) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if state, exists := d.files[key]; exists {
-		state.verifiedServers, state.verifiedAt = servers, time.Now()
-		d.files[key] = state
-	}
+	return files
 }

@@ -6,14 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"path"
 	"slices"
 	"strconv"
-	"time"
 
+	"github.com/pocket-arena/sparecast/internal/archive/transfer"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -23,17 +23,9 @@ import (
 const (
 	// likelyHolderCount servers, from the highest rank, are asked before all others.
 	likelyHolderCount = 4
-	// minTransferRate, in bytes per second, extends the timeout of a large file.
-	minTransferRate = 8 << 20
-	// writeGrace is how long the writer of a file has to store its other copy.
-	writeGrace = timing.Failover
-	// verificationInterval is how often a file's other copy is looked for while no server fails. It may have been corrupt.
-	verificationInterval = 10 * timing.Housekeeping
+	// silenceTimeout ends a transfer between two servers.
+	silenceTimeout = timing.Failover
 )
-
-func computeTimeout(size int) time.Duration {
-	return timing.Failover + time.Duration(size)*time.Second/minTransferRate
-}
 
 // target is a registered server.
 type target struct {
@@ -41,7 +33,8 @@ type target struct {
 	location redundancy.Location
 }
 
-// rankTargets orders the live servers by rendezvous hashing of the key's directory, so readers know where to ask first.
+// rankTargets orders the live servers by rendezvous hashing of the key's directory, so readers know where to
+// ask first. The second is the best one in another zone than the first, as Put would choose it.
 func rankTargets(view *cluster.View, key string) (targets []target) {
 	for index, location := range redundancy.Locate(view.Servers) {
 		if server := view.Servers[index]; server.IsLive() {
@@ -53,12 +46,21 @@ func rankTargets(view *cluster.View, key string) (targets []target) {
 		return object.ComputeChecksum(strconv.AppendUint(nil, directoryHash^uint64(t.ID), 16))
 	}
 	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(computeScore(a), computeScore(b)) })
+	if index := slices.IndexFunc(targets, func(t target) bool {
+		return redundancy.Spread{}.Add(targets[0].location).Add(t.location).GetLevel() == redundancy.Full
+	}); index > 1 {
+		targets = slices.Concat(targets[:1], targets[index:index+1], targets[1:index], targets[index+1:])
+	}
 	return targets
 }
 
+func listLikelyHolders(targets []target) []target {
+	return slices.Clip(targets[:min(likelyHolderCount, len(targets))])
+}
+
 // sendRequest returns a response with a status of success, whose body the caller closes.
-func (s *Spool) sendRequest(ctx context.Context, t target, method, key string, prepare func(*http.Request)) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, t.PeerURL+routePath+t.ID.String()+"/"+key, nil)
+func (s *Spool) sendRequest(ctx context.Context, t target, method, route, key string, prepare func(*http.Request)) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, t.PeerURL+route+t.ID.String()+"/"+key, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -77,26 +79,26 @@ func (s *Spool) sendRequest(ctx context.Context, t target, method, key string, p
 	return nil, fmt.Errorf("%s: %w", t.Name, httpapi.ReadError(response))
 }
 
-func (s *Spool) checkCopy(ctx context.Context, t target, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, timing.Failure)
-	defer cancel()
-	response, err := s.sendRequest(ctx, t, http.MethodHead, key, func(*http.Request) {})
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
+// query is a HEAD request about a key.
+type query struct {
+	route string
+	// reportsDamage makes a holder verify its copy, and repair the file.
+	reportsDamage bool
 }
 
-func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, class Class, servers string) error {
-	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(data)))
+var copyQuery = query{route: routePath}
+
+func (s *Spool) sendQuery(ctx context.Context, t target, q query, key string) error {
+	timeout := timing.Failure
+	if q.reportsDamage {
+		timeout = timing.Session
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	body := httpapi.NewLentBody(data)
-	defer body.Revoke()
-	response, err := s.sendRequest(ctx, t, http.MethodPut, key, func(request *http.Request) {
-		request.Body, request.ContentLength = io.NopCloser(body), int64(len(data))
-		request.Header.Set(checksumHeader, strconv.FormatUint(object.ComputeChecksum(data), 16))
-		request.Header.Set(serversHeader, servers)
-		request.Header.Set(classHeader, string(class))
+	response, err := s.sendRequest(ctx, t, http.MethodHead, q.route, key, func(request *http.Request) {
+		if q.reportsDamage {
+			request.Header.Set(damageHeader, "true")
+		}
 	})
 	if err != nil {
 		return err
@@ -104,142 +106,131 @@ func (s *Spool) putCopy(ctx context.Context, t target, key string, data []byte, 
 	return response.Body.Close()
 }
 
-// addCopies calls add for each eligible server that would raise the level of spread.
-func addCopies(spread redundancy.Spread, targets []target, add func(target) error) (_ redundancy.Spread, errs []error) {
-	for _, t := range targets {
-		if raised := spread.Add(t.location); t.IsEligible() && (spread.IsEmpty() || raised.GetLevel() > spread.GetLevel()) {
-			if err := add(t); err == nil {
-				spread = raised
-			} else {
-				errs = append(errs, err)
+// queryTargets asks the servers of one group at once, and yields their answers as they arrive. The queries that a
+// break leaves complete by themselves, since a cancellation would close their connections.
+func (s *Spool) queryTargets(ctx context.Context, q query, key string, groups ...[]target) iter.Seq2[target, error] {
+	type answer struct {
+		target target
+		err    error
+	}
+	return func(yield func(target, error) bool) {
+		for _, group := range groups {
+			answers := make(chan answer, len(group))
+			for _, t := range group {
+				go func() { answers <- answer{t, s.sendQuery(ctx, t, q, key)} }()
+			}
+			for range group {
+				if a := <-answers; !yield(a.target, a.err) {
+					return
+				}
 			}
 		}
 	}
-	return spread, errs
+}
+
+func (s *Spool) putCopy(ctx context.Context, view *cluster.View, t target, key string, content *io.SectionReader, checksum uint64, class Class) error {
+	return transfer.Send(ctx, content, silenceTimeout, func(ctx context.Context, body io.Reader) error {
+		response, err := s.sendRequest(ctx, t, http.MethodPut, routePath, key, func(request *http.Request) {
+			request.Body, request.ContentLength = io.NopCloser(body), content.Size()
+			request.Header.Set(checksumHeader, strconv.FormatUint(checksum, 16))
+			request.Header.Set(serversHeader, describeServers(view))
+			request.Header.Set(writerHeader, view.Self.String())
+			request.Header.Set(classHeader, string(class))
+		})
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
+}
+
+// selectTarget returns the first of the eligible targets that raise spread most.
+func selectTarget(spread redundancy.Spread, targets []target) (best target, isFound bool) {
+	for _, t := range targets {
+		if t.IsEligible() && spread.IsRaisedBy(t.location) && (!isFound || spread.Add(t.location).GetLevel() > spread.Add(best.location).GetLevel()) {
+			best, isFound = t, true
+		}
+	}
+	return best, isFound
+}
+
+// selectWriteTarget is selectTarget with the last resort of a write.
+func selectWriteTarget(spread redundancy.Spread, targets []target) (target, bool) {
+	if t, isFound := selectTarget(spread, targets); isFound {
+		return t, true
+	}
+	return redundancy.SelectLastResort(spread, targets, func(t target) bool { return spread.IsRaisedBy(t.location) })
+}
+
+// addCopies calls add for each server that selectNext returns, and at most once for each.
+func addCopies(spread redundancy.Spread, targets []target, selectNext func(redundancy.Spread, []target) (target, bool), add func(target) error) (_ redundancy.Spread, errs []error) {
+	for targets = slices.Clone(targets); ; {
+		t, isFound := selectNext(spread, targets)
+		if !isFound {
+			return spread, errs
+		}
+		if err := add(t); err == nil {
+			spread = spread.Add(t.location)
+		} else {
+			errs = append(errs, err)
+		}
+		targets = slices.DeleteFunc(targets, func(other target) bool { return other.ID == t.ID })
+	}
 }
 
 // Put returns once two hosts have the file, in two zones if possible. The error wraps ErrFull if a server lacked room.
 func (s *Spool) Put(ctx context.Context, key string, data []byte, class Class) error {
 	view, _ := s.options.Membership.GetView()
-	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), func(t target) error { return s.putCopy(ctx, t, key, data, class, describeServers(view)) })
+	content, checksum := transfer.NewMemory(data).NewReader(), object.ComputeChecksum(data)
+	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), selectWriteTarget, func(t target) error {
+		return s.putCopy(ctx, view, t, key, content, checksum, class)
+	})
 	if spread.GetLevel() < redundancy.TwoHosts {
 		return errors.Join(append(errs, errors.New("spool has no copies on two hosts"))...)
 	}
 	return nil
 }
 
-// findHolder returns ErrNotFound only if every live server denies having the file.
-func (s *Spool) findHolder(ctx context.Context, key string) (holder target, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// useHolder calls use for one holder after another until it succeeds. It returns ErrNotFound only if every
+// registered server denies having the file, because nothing records which of them are its holders.
+func (s *Spool) useHolder(ctx context.Context, q query, key string, use func(target) error) error {
 	view, _ := s.options.Membership.GetView()
-	targets := rankTargets(view, key)
-	type answer struct {
-		target target
-		err    error
+	targets, result := rankTargets(view, key), ErrNotFound
+	if len(targets) == 0 || len(targets) < len(view.Servers) {
+		result = fmt.Errorf("%d of %d servers are live, and the others may have %s", len(targets), len(view.Servers), key)
 	}
-	answers, likelyCount := make(chan answer, len(targets)), min(likelyHolderCount, len(targets))
-	for _, group := range [][]target{targets[:likelyCount], targets[likelyCount:]} {
-		for _, t := range group {
-			go func() { answers <- answer{t, s.checkCopy(ctx, t, key)} }()
+	likelyHolders := listLikelyHolders(targets)
+	for t, err := range s.queryTargets(ctx, q, key, likelyHolders, targets[len(likelyHolders):]) {
+		if err == nil {
+			err = use(t)
 		}
-		for range group {
-			if a := <-answers; a.err == nil {
-				return a.target, nil
-			} else if !errors.Is(a.err, ErrNotFound) {
-				err = a.err
-			}
+		if err == nil {
+			return nil
+		} else if !errors.Is(err, ErrNotFound) {
+			result = err
 		}
 	}
-	return holder, cmp.Or(err, ErrNotFound)
+	return result
 }
 
 // Check returns nil if some server has the file.
 func (s *Spool) Check(ctx context.Context, key string) error {
-	_, err := s.findHolder(ctx, key)
-	return err
+	return s.useHolder(ctx, copyQuery, key, func(target) error { return nil })
 }
 
-// Open returns the bytes of a file from offset on, and their number.
-func (s *Spool) Open(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
-	for isRetry := false; ; isRetry = true {
-		holder, err := s.findHolder(ctx, key)
-		if err != nil {
-			return nil, 0, err
-		}
-		response, err := s.sendRequest(ctx, holder, http.MethodGet, key, func(request *http.Request) {
-			request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
-		})
-		if err == nil {
+// Open returns the bytes of a file from offset on, and their number. It and each read time out by themselves.
+func (s *Spool) Open(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error) {
+	err = s.useHolder(ctx, copyQuery, key, func(holder target) (err error) {
+		body, size, err = transfer.Receive(ctx, silenceTimeout, func(ctx context.Context) (io.ReadCloser, int64, error) {
+			response, err := s.sendRequest(ctx, holder, http.MethodGet, routePath, key, func(request *http.Request) {
+				request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+			})
+			if err != nil {
+				return nil, 0, err
+			}
 			return response.Body, response.ContentLength, nil
-		} else if isRetry || !errors.Is(err, ErrNotFound) { // Otherwise the holder has dropped a corrupt copy.
-			return nil, 0, err
-		}
-	}
-}
-
-// describeServers returns a text that changes whenever a copy may have been lost.
-func describeServers(view *cluster.View) string {
-	var text []byte
-	for _, server := range view.ListEligible(0) {
-		text = fmt.Appendf(text, "%s:%d ", server.ID, server.StartRevision)
-	}
-	return strconv.FormatUint(object.ComputeChecksum(text), 16)
-}
-
-func (s *Spool) listUnverifiedKeys(servers string) []string {
-	return s.disk.listKeys(func(state fileState) bool {
-		isBeingWritten := state.writerServers == servers && time.Since(state.storedAt) < writeGrace
-		return state.verifiedServers != servers && !isBeingWritten
-	})
-}
-
-// CountUnderReplicated returns the number of local files that are not known to be at redundancy.Full on eligible servers.
-func (s *Spool) CountUnderReplicated() int {
-	view, _ := s.options.Membership.GetView()
-	return len(s.listUnverifiedKeys(describeServers(view)))
-}
-
-// RunRepair restores the other copy of each local file after a server has failed, restarted or begun to drain, until ctx ends.
-// isNeeded says whether a file may still be missing from the archive.
-func (s *Spool) RunRepair(ctx context.Context, isNeeded func(ctx context.Context, key string) bool) {
-	monotonic.Repeat(ctx, timing.Report, func() {
-		view, viewChanged := s.options.Membership.GetView()
-		servers := describeServers(view)
-		oldKeys := s.disk.listKeys(func(state fileState) bool {
-			return state.verifiedServers == servers && time.Since(state.verifiedAt) > verificationInterval
 		})
-		for _, key := range append(s.listUnverifiedKeys(servers), oldKeys...) {
-			select {
-			case <-viewChanged:
-				return
-			case <-ctx.Done():
-				return
-			default:
-			}
-			spread, errs := s.repairFile(ctx, view, key, isNeeded)
-			if spread.GetLevel() == redundancy.Full {
-				s.disk.markVerified(key, servers)
-			} else if len(errs) > 0 { // The other files would fail too.
-				s.options.Logger.Debug("repair of a spooled file failed", "key", key, "error", errors.Join(errs...))
-				monotonic.Sleep(ctx, timing.Failure)
-				return
-			}
-		}
+		return err
 	})
-}
-
-func (s *Spool) repairFile(ctx context.Context, view *cluster.View, key string, isNeeded func(context.Context, string) bool) (spread redundancy.Spread, errs []error) {
-	targets := rankTargets(view, key)
-	if index := slices.IndexFunc(targets, func(t target) bool { return t.ID == view.Self }); index >= 0 && targets[index].IsEligible() {
-		spread = spread.Add(targets[index].location)
-	}
-	spread, _ = addCopies(spread, targets[:min(likelyHolderCount, len(targets))], func(t target) error { return s.checkCopy(ctx, t, key) })
-	if spread.GetLevel() == redundancy.Full || !isNeeded(ctx, key) {
-		return spread, nil
-	}
-	state, _ := s.disk.findFile(key)
-	return addCopies(spread, targets, func(t target) error {
-		return s.disk.readFile(ctx, key, func(content []byte) error { return s.putCopy(ctx, t, key, content, state.class, describeServers(view)) })
-	})
+	return body, size, err
 }

@@ -13,18 +13,25 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/storage/bytelimit"
+	"github.com/pocket-arena/sparecast/internal/storage/scrub"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
 
 const (
-	routePath      = "/peer/v1/spool/"
-	checksumHeader = "Sparecast-Checksum"
-	serversHeader  = "Sparecast-Servers"
-	classHeader    = "Sparecast-Class"
+	routePath       = "/peer/v1/spool/"
+	uploadRoutePath = "/peer/v1/spool-upload/"
+	checksumHeader  = "Sparecast-Checksum"
+	serversHeader   = "Sparecast-Servers"
+	classHeader     = "Sparecast-Class"
+	writerHeader    = "Sparecast-Writer"
+	damageHeader    = "Sparecast-Damage"
 	// MaxFileSize is the size of the largest file.
 	MaxFileSize = 288 << 20
 )
@@ -40,17 +47,21 @@ type Options struct {
 	// Directory is closed by Spool.Close.
 	Directory vfs.Directory
 	GetQuota  func() Quota
-	// MaxMemoryBytes bounds the files that are being written, and again those that are being read.
+	// MaxMemoryBytes bounds the chunks of the files that are being written. A read takes streamChunkSize.
 	MaxMemoryBytes int64
-	Membership     cluster.Membership
-	Client         *http.Client // Reaches the peer routes of every server, this one too.
-	Logger         *slog.Logger
+	// IsDiskFailing, if set, reports whether the local copies must be replaced elsewhere.
+	IsDiskFailing func() bool
+	Membership    cluster.Membership
+	Client        *http.Client // Reaches the peer routes of every server, this one too.
+	Logger        *slog.Logger
 }
 
 // Spool is one server's part of the spool, and its client of the others.
 type Spool struct {
-	options Options
-	disk    *disk
+	options  Options
+	disk     *disk
+	scrubber *scrub.Scrubber[*localFile]
+	uploads  sync.Map // The set of the keys that this server uploads to the archive.
 }
 
 // Open finds the files in options.Directory.
@@ -62,7 +73,12 @@ func Open(options Options) (*Spool, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the spool: %w", err), options.Directory.Close())
 	}
-	return &Spool{options, local}, nil
+	s := &Spool{options: options, disk: local}
+	s.scrubber = scrub.New(scrub.Options[*localFile]{
+		ListUnits: s.listIntactFiles, VerifyUnit: s.scrubFile, BytesPerSecond: bytelimit.DefaultRepairRate, Interval: timing.Housekeeping,
+	})
+	local.reportDamage = s.reportDamage
+	return s, nil
 }
 
 // Close releases the directory.
@@ -78,26 +94,38 @@ func (s *Spool) GetUsedBytes() int64 {
 // GetQuota returns what this server's copies of media may take.
 func (s *Spool) GetQuota() int64 { return s.options.GetQuota().Bytes }
 
-// ListLocalKeys returns the files of which this server has a copy, in random order.
-func (s *Spool) ListLocalKeys() []string {
-	return s.disk.listKeys(func(fileState) bool { return true })
+// LocalCopy is a file on this server's disk.
+type LocalCopy struct {
+	Key  string
+	Size int64
 }
 
-// ReadLocal passes the content of this server's copy to use, which must not retain it.
-func (s *Spool) ReadLocal(ctx context.Context, key string, use func(content []byte) error) error {
-	return s.disk.readFile(ctx, key, use)
+// ListLocalCopies returns the files of which this server has a copy, in random order.
+func (s *Spool) ListLocalCopies() (copies []LocalCopy) {
+	for _, file := range s.disk.listFiles(func(*localFile) bool { return true }) {
+		copies = append(copies, LocalCopy{file.key, file.size})
+	}
+	return copies
 }
 
-// RemoveLocal removes this server's copy.
+// ReadLocal passes a reader of this server's verified copy to use, which must not retain it. It reads the disk in chunks.
+func (s *Spool) ReadLocal(ctx context.Context, key string, use func(content *io.SectionReader) error) error {
+	return s.disk.streamFile(ctx, key, func(content *io.SectionReader, _ uint64) error { return use(content) })
+}
+
+// RemoveLocal removes this server's copy, if it has one.
 func (s *Spool) RemoveLocal(key string) error {
-	state, _ := s.disk.findFile(key)
-	return s.disk.removeFile(key, state.class)
+	if file, _ := s.disk.findFile(key); file != nil {
+		return s.disk.removeFile(file, func() bool { return true })
+	}
+	return nil
 }
 
 // RegisterPeerRoutes registers the routes that other servers call.
 func (s *Spool) RegisterPeerRoutes(router httpapi.Router) {
 	router.HandleFunc("PUT "+routePath+"{server}/{key...}", s.newHandler(s.servePut))
 	router.HandleFunc("GET "+routePath+"{server}/{key...}", s.newHandler(s.serveGet))
+	router.HandleFunc("GET "+uploadRoutePath+"{server}/{key...}", s.newHandler(s.serveUploadQuery))
 }
 
 func (s *Spool) newHandler(serve func(w http.ResponseWriter, r *http.Request, key string) error) http.HandlerFunc {
@@ -118,23 +146,45 @@ func (s *Spool) newHandler(serve func(w http.ResponseWriter, r *http.Request, ke
 	}
 }
 
-func (s *Spool) servePut(_ http.ResponseWriter, r *http.Request, key string) error {
+func (s *Spool) servePut(w http.ResponseWriter, r *http.Request, key string) error {
 	checksum, err := strconv.ParseUint(r.Header.Get(checksumHeader), 16, 64)
 	if err != nil || r.ContentLength < 0 || r.ContentLength > MaxFileSize {
 		return cmp.Or(err, fmt.Errorf("size is %d bytes, expected 0 to %d", r.ContentLength, MaxFileSize))
 	}
-	return s.disk.writeFile(r.Context(), key, r.Body, putHeader{r.ContentLength, checksum, Class(r.Header.Get(classHeader)), r.Header.Get(serversHeader)})
+	writer, _ := strconv.ParseUint(r.Header.Get(writerHeader), 16, 32) // Release 0.4 sends none.
+	body := deadlineReader{r.Body, http.NewResponseController(w).SetReadDeadline}
+	return s.disk.writeFile(r.Context(), key, body, putHeader{
+		contentSize: r.ContentLength, checksum: checksum, class: Class(r.Header.Get(classHeader)),
+		writer: cluster.ServerID(writer), writerServers: r.Header.Get(serversHeader),
+	})
 }
 
 func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request, key string) error {
-	if _, exists := s.disk.findFile(key); !exists {
-		return ErrNotFound
-	} else if r.Method == http.MethodHead {
+	switch file, err := s.disk.findFile(key); {
+	case err != nil:
+		return err
+	case r.Header.Get(damageHeader) != "":
+		return s.acceptDamageReport(r.Context(), file)
+	case r.Method == http.MethodHead:
 		return nil
 	}
-	return s.disk.streamFile(r.Context(), key, func(content *io.SectionReader) {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(computeTimeout(int(content.Size())))) // Fails only without a connection.
+	return s.ReadLocal(r.Context(), key, func(content *io.SectionReader) error {
 		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(w, r, "", time.Time{}, content)
+		http.ServeContent(w, r, "", time.Time{}, struct {
+			io.Reader
+			io.Seeker
+		}{deadlineReader{content, http.NewResponseController(w).SetWriteDeadline}, content})
+		return nil
 	})
+}
+
+// deadlineReader extends a connection's deadline with each read, so only a silent peer reaches it.
+type deadlineReader struct {
+	io.Reader
+	setDeadline func(time.Time) error
+}
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	_ = r.setDeadline(time.Now().Add(timing.Session)) // Fails only without a connection.
+	return r.Reader.Read(buffer)
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +34,7 @@ type testServer struct {
 	view   atomic.Pointer[cluster.View]
 	routes atomic.Pointer[http.ServeMux]
 	client *http.Client
+	host   *nettest.Host
 }
 
 func (s *testServer) GetView() (*cluster.View, <-chan struct{}) { return s.view.Load(), nil }
@@ -57,9 +57,10 @@ func testWithServers(t *testing.T, zones []string, test func(*testing.T, []*test
 		var members []cluster.Server
 		for index, zone := range zones {
 			name := fmt.Sprint("s", index)
-			process := network.AddHost(name).StartProcess()
+			host := network.AddHost(name)
+			process := host.StartProcess()
 			t.Cleanup(process.Kill)
-			s := &testServer{disk: vfstest.NewDisk(1), client: process.NewClient()}
+			s := &testServer{disk: vfstest.NewDisk(1), client: process.NewClient(), host: host}
 			s.open(t)
 			listener := process.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.routes.Load().ServeHTTP(w, r) }))
 			listener.Start()
@@ -84,7 +85,7 @@ func requireContent(t *testing.T, s *testServer, key string) {
 
 func listHolders(servers []*testServer, key string) (holders []*testServer) {
 	for _, s := range servers {
-		if _, exists := s.Spool.disk.findFile(key); exists {
+		if _, err := s.Spool.disk.findFile(key); err == nil {
 			holders = append(holders, s)
 		}
 	}
@@ -118,8 +119,8 @@ func TestQuotaLeavesRoomForAnIndex(t *testing.T) {
 		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia), ErrFull)
 		require.NoError(t, servers[0].Put(t.Context(), "a/1/0", testContent, ClassMedia), "a repetition needs no room")
 		require.NoError(t, servers[0].Put(t.Context(), "a/1/page", testContent, ClassIndex))
-		for _, key := range servers[0].ListLocalKeys() {
-			require.NoError(t, servers[0].RemoveLocal(key))
+		for _, local := range servers[0].ListLocalCopies() {
+			require.NoError(t, servers[0].RemoveLocal(local.Key))
 		}
 		require.Zero(t, servers[0].GetUsedBytes())
 		require.ErrorIs(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia), ErrFull, "one copy is not enough")
@@ -180,10 +181,10 @@ func TestStalledDownloadBlocksNoOther(t *testing.T) {
 		local.getQuota = func() Quota { return Quota{Bytes: 4 << 20} }
 		header := putHeader{contentSize: int64(len(content)), checksum: object.ComputeChecksum(content)}
 		require.NoError(t, local.writeFile(t.Context(), "a/1/clip.mp4", bytes.NewReader(content), header))
-		require.NoError(t, local.streamFile(t.Context(), "a/1/clip.mp4", func(stalled *io.SectionReader) {
+		require.NoError(t, local.streamFile(t.Context(), "a/1/clip.mp4", func(stalled *io.SectionReader, _ uint64) error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			require.NoError(t, servers[0].ReadLocal(ctx, testKey, func([]byte) error { return nil }))
+			require.NoError(t, servers[0].ReadLocal(ctx, testKey, func(*io.SectionReader) error { return nil }))
 			for _, offset := range []int64{0, streamChunkSize - 1, int64(len(content)) - 1} {
 				body, _, err := servers[1].Open(ctx, "a/1/clip.mp4", offset)
 				require.NoError(t, err)
@@ -192,6 +193,7 @@ func TestStalledDownloadBlocksNoOther(t *testing.T) {
 				require.True(t, bytes.Equal(content[offset:], data), "other bytes from offset %d on", offset)
 			}
 			require.EqualValues(t, len(content), stalled.Size())
+			return nil
 		}))
 	})
 }
@@ -209,8 +211,8 @@ func TestCorruptCopyIsNeverServedAndIsReplaced(t *testing.T) {
 		for range 10 {
 			requireContent(t, holders[0], testKey)
 		}
-		require.ErrorIs(t, holders[0].ReadLocal(t.Context(), testKey, func([]byte) error { return nil }), ErrNotFound)
-		time.Sleep(2 * verificationInterval)
+		require.ErrorIs(t, holders[0].ReadLocal(t.Context(), testKey, func(*io.SectionReader) error { return nil }), ErrNotFound)
+		time.Sleep(2 * writeGrace)
 		require.Len(t, listHolders(servers, testKey), 2)
 	})
 }
@@ -220,13 +222,9 @@ func TestReadDuringARemovalLeavesNoFile(t *testing.T) {
 		local := servers[0].Spool.disk
 		for _, class := range []Class{ClassMedia, ClassIndex, ClassEvidence} {
 			require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, class))
-			require.NoError(t, local.readMemory.Acquire(t.Context(), local.maxMemoryBytes))
-			result := make(chan error, 1)
-			go func() { result <- servers[0].ReadLocal(t.Context(), testKey, func([]byte) error { return nil }) }()
-			synctest.Wait() // The read has found the file, and waits for memory.
+			file, _ := local.findFile(testKey)
 			require.NoError(t, servers[0].RemoveLocal(testKey))
-			local.readMemory.Release(local.maxMemoryBytes)
-			require.ErrorIs(t, <-result, ErrNotFound)
+			require.ErrorIs(t, local.verifyFile(t.Context(), file), ErrNotFound, "the read had found the file before its removal")
 			names, err := local.directory.ListNames()
 			require.NoError(t, err)
 			require.Empty(t, names, "class %q", class)

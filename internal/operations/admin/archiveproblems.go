@@ -1,12 +1,15 @@
 package admin
 
+import "slices"
+
 // spoolWarningPercent equals the threshold in deploy/prometheus/alerts.yaml.
 const spoolWarningPercent = 75
 
 // checkArchive reports each condition once, because all servers share the archive.
 func (d *diagnosis) checkArchive() {
-	var failingNames, fullNames []string
-	var failure string
+	var failingNames, fullNames, unknownNames, unknownDirectories []string
+	var failure, purgeFailure string
+	var keepsPurgedFiles bool
 	for _, server := range d.Servers {
 		if server.Archive == nil {
 			continue
@@ -14,12 +17,30 @@ func (d *diagnosis) checkArchive() {
 		if server.Archive.Error != "" {
 			failingNames, failure = append(failingNames, server.Name), server.Archive.Error
 		}
+		if server.Archive.PurgeError != "" {
+			purgeFailure = server.Archive.PurgeError
+		}
+		if len(server.Archive.UnknownSpoolDirectories) > 0 {
+			unknownNames, unknownDirectories = append(unknownNames, server.Name), append(unknownDirectories, server.Archive.UnknownSpoolDirectories...)
+		}
+		keepsPurgedFiles = keepsPurgedFiles || server.Archive.KeepsPurgedFiles
 		if server.Archive.SpoolLimitBytes > 0 && server.Archive.SpoolBytes > server.Archive.SpoolLimitBytes/100*spoolWarningPercent {
 			fullNames = append(fullNames, server.Name)
 		}
 	}
 	if len(failingNames) > 0 {
-		d.addProblem(SeverityWarning, "Archive failing", "Uploads from %s fail, so recordings wait in the spool: %s", joinNames(failingNames), failure)
+		d.addProblem(SeverityWarning, "Archive failing", "Requests from %s fail, so new files wait in the spool, or archived ones cannot be read: %s", joinNames(failingNames), failure)
+	}
+	if purgeFailure != "" {
+		d.addProblem(SeverityWarning, "Archive purge failing", "Expired and deleted recordings stay in the archive: %s", purgeFailure)
+	}
+	if keepsPurgedFiles {
+		d.addProblem(SeverityWarning, "Archive keeps purged files", "The bucket has versioning, so purged recordings remain as noncurrent versions. "+
+			"Suspend it, or add a lifecycle rule that expires those, and let the servers read the rules.")
+	}
+	if slices.Sort(unknownDirectories); len(unknownNames) > 0 {
+		d.addProblem(SeverityWarning, "Spool has unknown files", "The spool of %s has files of %s, which the catalog lacks. They may be the only copies. "+
+			"Restore a backup that lists them, or delete the files with these IDs from DATA_DIR/spool on all of these servers.", joinNames(unknownNames), joinNames(slices.Compact(unknownDirectories)))
 	}
 	if len(fullNames) > 0 {
 		d.addProblem(SeverityCritical, "Spool almost full", "The spool of %s is over %d%% full. Once it is full, recordings get gaps. Check archive.url, or raise archive.spool_limit.",

@@ -148,9 +148,8 @@ func (b *backlog) removeExpiredBlocked() {
 	}
 }
 
-// isLeftToOthers lets a drain end. The remaining holders keep counting and repairing the object.
 func (b *backlog) isLeftToOthers(set *targetSet, deficit placement) bool {
-	return set.view.GetSelf().IsDraining() && deficit.getLevel() == redundancy.TwoHosts && !set.canRepairFully(measureSpread(deficit.holders...))
+	return redundancy.IsLeftToOthers(set.view.GetSelf(), measureSpread(deficit.holders...), set.canRepairFully)
 }
 
 // runStep surveys and repairs batch, which has left queue and retries, and returns how many objects need another attempt.

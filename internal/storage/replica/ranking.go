@@ -25,7 +25,7 @@ type selection struct {
 // measureDistance returns how far from the goal a copy on t leaves the object. isUseful is false if it adds nothing.
 func (s *selection) measureDistance(t *target) (distance uint64, isUseful bool) {
 	level := s.spread.Add(t.location).GetLevel()
-	isUseful = (s.spread.IsEmpty() || level > s.spread.GetLevel()) && !containsServer(s.excluded, t.ID)
+	isUseful = s.spread.IsRaisedBy(t.location) && !containsServer(s.excluded, t.ID)
 	return uint64(max(s.goal-level, level-s.goal)), isUseful
 }
 
@@ -124,14 +124,11 @@ func (s *targetSet) selectTarget(request selection) (best *target) {
 	return best
 }
 
-// selectDrainingTarget returns a live server that drains and raises the object's level, or nil. It is the last
-// resort of a write: of three servers, one failure during a drain would otherwise leave only one.
-// A slow server comes last.
-func (s *targetSet) selectDrainingTarget(request selection) (best *target) {
-	for _, t := range s.ordered {
-		if _, isUseful := request.measureDistance(t); isUseful && t.IsLive() && t.IsDraining() && (best == nil || best.IsSlow()) {
-			best = t
-		}
-	}
+// selectDrainingTarget returns the last resort of a write, or nil.
+func (s *targetSet) selectDrainingTarget(request selection) *target {
+	best, _ := redundancy.SelectLastResort(request.spread, s.ordered, func(t *target) bool {
+		_, isUseful := request.measureDistance(t)
+		return isUseful
+	})
 	return best
 }

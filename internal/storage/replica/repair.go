@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/storage/bytelimit"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
@@ -35,8 +35,6 @@ const (
 	repairRetryInterval = timing.Failure
 	// minRepairCost is charged for a small object, so that the byte rate also bounds the object rate.
 	minRepairCost = 32 << 10
-	// repairBurst is the most that the limiter grants at once.
-	repairBurst = 4 << 20
 )
 
 // repairer raises the objects that this server has to redundancy.Full. Every holder does so on its
@@ -44,7 +42,7 @@ const (
 type repairer struct {
 	replica                  *Replica
 	holders                  holderIndex
-	limiter                  *rate.Limiter
+	limiter                  *bytelimit.Limiter
 	lossReported             chan struct{}
 	deficitCount             atomic.Int64
 	copyCount, surveyedCount atomic.Int64
@@ -56,7 +54,7 @@ type repairer struct {
 }
 
 func newRepairer(r *Replica) *repairer {
-	limiter := rate.NewLimiter(rate.Limit(r.options.RepairBytesPerSecond), repairBurst)
+	limiter := bytelimit.New(float64(r.options.RepairBytesPerSecond))
 	return &repairer{
 		replica: r, limiter: limiter, lossReported: make(chan struct{}, 1),
 		holders: holderIndex{store: r.store, corrections: map[object.Key]object.Ref{}},
@@ -168,7 +166,7 @@ func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *tar
 	for index, deficit := range deficits {
 		cost := max(deficit.ref.Size, minRepairCost)
 		weight := int64(min(cost, repairWindow))
-		if !p.waitForBudget(startCtx) || waitForTokens(startCtx, p.limiter, cost) != nil || window.Acquire(startCtx, weight) != nil {
+		if !p.waitForBudget(startCtx) || p.limiter.WaitForBytes(startCtx, cost) != nil || window.Acquire(startCtx, weight) != nil {
 			break
 		}
 		group.Go(func() error {
@@ -220,15 +218,6 @@ func (p *repairer) findAllowance() (limit allowance, isLimited bool) {
 	}
 	isCongested := r.writeHedging[classWrite][priority.Highest].getMeanLatency() > writelatency.Congested
 	return sheddableAllowance, isCongested || r.options.IsCPUBusy != nil && r.options.IsCPUBusy()
-}
-
-func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {
-	for ; count > 0; count -= repairBurst {
-		if err := limiter.WaitN(ctx, min(count, repairBurst)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (p *repairer) copyObject(ctx context.Context, deficit placement, t *target) error {

@@ -42,7 +42,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/bytelimit"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/scrub"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -51,7 +53,7 @@ import (
 const (
 	DefaultMaxMemoryBytes       = 768 << 20
 	MinMemoryBytes              = 2 * media.MaxSegmentSize
-	DefaultRepairBytesPerSecond = 128 << 20
+	DefaultRepairBytesPerSecond = bytelimit.DefaultRepairRate
 )
 
 // Options configures a Replica.
@@ -76,6 +78,8 @@ type Options struct {
 	AreLinksBusy func() bool
 	// HasLongQueues, if set, reports whether the links are too full for early hedges.
 	HasLongQueues func() bool
+	// AddSpoolCounts, if set, adds the copies in the archive's spool to the status from which the metrics derive, so the same alerts cover them.
+	AddSpoolCounts func(*Status)
 	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.
@@ -112,7 +116,7 @@ type Replica struct {
 	pool    *buffer.Pool
 	store   *store.Store
 	repair  *repairer
-	scrub   *scrubber
+	scrub   *scrub.Scrubber[store.Extent]
 
 	ctx        context.Context // Ends with Close.
 	cancel     context.CancelFunc
@@ -188,7 +192,7 @@ func Open(options Options) (*Replica, error) {
 		}
 	}
 	r.background.Go(r.repair.run)
-	r.background.Go(r.scrub.run)
+	r.background.Go(func() { r.scrub.Run(r.ctx) })
 	return r, nil
 }
 
@@ -211,7 +215,7 @@ func (r *Replica) GetStatus() Status {
 	replicationCount, replicationTime := r.replications.getTotals()
 	// The scrubber reports a loss before it counts the copy as done, so it is read first.
 	local := r.store.GetStatus()
-	unverifiedCount := r.scrub.countUnverified(local.Objects)
+	unverifiedCount := r.scrub.CountUnverified(local.Objects)
 	var unresponsiveNames []string
 	for _, t := range r.targets.Load().listUnresponsive() {
 		unresponsiveNames = append(unresponsiveNames, t.Name)

@@ -259,7 +259,7 @@ func (w *replication) selectTarget() *target {
 		}
 	}
 	t := w.set.selectTarget(request)
-	if t == nil && request.spread.GetLevel() < redundancy.TwoHosts {
+	if t == nil {
 		t = w.set.selectDrainingTarget(request)
 	}
 	return t

@@ -227,7 +227,7 @@ func (r *Replica) getLocally(ref object.Ref, done func(*buffer.Buffer, error)) {
 		case errors.Is(err, store.ErrCorrupt):
 			r.options.Logger.Error("dropped a corrupt copy", "channel", ref.Channel.String(), "error", err)
 			r.repair.reportLoss(ref)
-			r.scrub.requestUrgentPass()
+			r.scrub.RequestUrgentPass()
 		}
 		done(content, err)
 	}()

@@ -3,6 +3,7 @@ package s3test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -44,6 +45,15 @@ func FormatURL(endpoint string) string {
 type Memory struct {
 	// IsRefusing makes every request fail, with a message that quotes the credentials.
 	IsRefusing atomic.Bool
+	// DeniedKey, if set, is part of the keys whose reads are refused.
+	DeniedKey atomic.Pointer[string]
+	// AccessKey, if set, must be in each request's signature.
+	AccessKey atomic.Pointer[string]
+	// FailingPutCount further uploads get status 500. SegmentPutCount counts the uploads of segments that have begun.
+	FailingPutCount, SegmentPutCount atomic.Int64
+	// IsVersioned and Lifecycle, the XML of its rules, only change what the bucket says about itself.
+	IsVersioned atomic.Bool
+	Lifecycle   atomic.Pointer[string]
 	// Latency delays each response, in nanoseconds.
 	Latency atomic.Int64
 
@@ -78,7 +88,16 @@ func (m *Memory) Corrupt(text string) {
 
 func formatChecksum(body []byte) string { return minio.ChecksumCRC32C.ChecksumBytes(body).Encoded() }
 
+func (m *Memory) isRefused(r *http.Request) bool {
+	deniedKey, accessKey := m.DeniedKey.Load(), m.AccessKey.Load()
+	return m.IsRefusing.Load() || deniedKey != nil && r.Method != http.MethodPut && strings.Contains(r.URL.Path, *deniedKey) ||
+		accessKey != nil && !strings.Contains(r.Header.Get("Authorization"), *accessKey)
+}
+
 func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, ".ts") {
+		m.SegmentPutCount.Add(1)
+	}
 	body, err := io.ReadAll(r.Body)
 	select {
 	case <-time.After(time.Duration(m.Latency.Load())):
@@ -86,9 +105,16 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch key := strings.TrimPrefix(r.URL.Path, "/"+Bucket+"/"); {
-	case err != nil || m.IsRefusing.Load():
+	case err != nil || m.isRefused(r):
 		w.WriteHeader(http.StatusForbidden)
 		fmt.Fprintf(w, "<Error><Code>AccessDenied</Code><Message>refused %s with %s</Message></Error>", AccessKey, SecretKey)
+	case r.Method == http.MethodPut && m.FailingPutCount.Load() > 0:
+		m.FailingPutCount.Add(-1)
+		w.WriteHeader(http.StatusInternalServerError)
+	case r.URL.Query().Has("versioning"):
+		fmt.Fprintf(w, "<VersioningConfiguration>%s</VersioningConfiguration>", map[bool]string{true: "<Status>Enabled</Status>"}[m.IsVersioned.Load()])
+	case r.URL.Query().Has("lifecycle"):
+		fmt.Fprintf(w, "<LifecycleConfiguration>%s</LifecycleConfiguration>", *cmp.Or(m.Lifecycle.Load(), new("")))
 	case r.Method == http.MethodPut && r.Header.Get("X-Amz-Checksum-Crc32c") != formatChecksum(body):
 		w.WriteHeader(http.StatusBadRequest)
 		fmt.Fprint(w, "<Error><Code>BadDigest</Code></Error>")

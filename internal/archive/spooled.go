@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/archive/transfer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// maxReportedDirectories bounds Status.UnknownSpoolDirectories.
+const maxReportedDirectories = 10
+
+// spoolSweep sorts this server's copies by their items.
+type spoolSweep struct {
+	*Service
+	// knownIDs are the items with local copies that this process has found in the catalog. Its metadata store
+	// never loses a commit that it has seen, so one that is absent later was purged.
+	knownIDs map[recording.ID]bool
+}
+
+// listPendingCopies removes the copies of purged items, and returns those of the others. It keeps and reports a copy
+// whose item it has never seen: the metadata may have been lost, and a restore may bring the item back.
+func (s *spoolSweep) listPendingCopies(ctx context.Context) (pending []spool.LocalCopy) {
+	// An item precedes its files, so the confirmed catalog has that of each listed copy, unless it has lost it.
+	copies := s.options.Spool.ListLocalCopies()
+	if len(copies) > 0 && s.catalog.Confirm(ctx) != nil {
+		return nil
+	}
+	knownIDs, unknownDirectories := map[recording.ID]bool{}, map[string]bool{}
+	for _, local := range copies {
+		var id recording.ID
+		_ = id.UnmarshalText([]byte(path.Base(path.Dir(local.Key)))) // No item has ID 0.
+		item := s.catalog.FindItem(id)
+		switch knownIDs[id] = knownIDs[id] || s.knownIDs[id] || item != nil; {
+		case !knownIDs[id]:
+			unknownDirectories[path.Dir(local.Key)] = true
+		case item == nil || item.State == catalog.StatePurging:
+			_ = s.options.Spool.RemoveLocal(local.Key) // The next start reports a file that remains.
+		default:
+			pending = append(pending, local)
+		}
+	}
+	s.knownIDs = knownIDs
+	s.storage.unknownDirectories.Store(new(slices.Sorted(maps.Keys(unknownDirectories))[:min(len(unknownDirectories), maxReportedDirectories)]))
+	return pending
+}
+
+// runSpoolUploads moves this server's copies to the bucket, a few at a time.
+func (s *Service) runSpoolUploads(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	// The sweeps do not wait for the uploads, so that they see each item however slow the archive is.
+	batches := make(chan []spool.LocalCopy)
+	defer close(batches)
+	group.Go(func() {
+		window := transfer.NewWindow()
+		for copies := range batches {
+			for _, local := range copies {
+				release, err := window.Acquire(ctx, local.Size)
+				if err != nil {
+					break
+				} else if !s.storage.isBucketHealthy() || s.options.IsSaturated() {
+					release()
+					break
+				}
+				group.Go(func() {
+					defer release()
+					if err := s.uploadSpooledFile(ctx, local.Key); err != nil {
+						s.options.Logger.Debug("uploading a spooled file failed", "key", local.Key, "error", err)
+					}
+				})
+			}
+		}
+	})
+	sweep := spoolSweep{Service: s}
+	monotonic.Repeat(ctx, timing.Failure, func() {
+		select {
+		case batches <- sweep.listPendingCopies(ctx):
+		default:
+		}
+	})
+}
+
+func (s *Service) uploadSpooledFile(ctx context.Context, key string) error {
+	spooled := s.options.Spool
+	// An upload that ends after this question is found in the bucket.
+	if spooled.IsUploadAnnounced(ctx, key) {
+		return nil
+	}
+	endUpload, isFirst := spooled.BeginUpload(key)
+	defer endUpload()
+	if !isFirst {
+		return nil
+	}
+	if s.storage.mayLack(ctx, key) {
+		if err := spooled.ReadLocal(ctx, key, func(content *io.SectionReader) error { return s.storage.putInBucket(ctx, key, content) }); err != nil {
+			return err
+		}
+	}
+	return spooled.RemoveLocal(key)
+}
