@@ -7,13 +7,44 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 )
 
 // stopTimeout bounds the uploads of RunLive after its context has ended.
 const stopTimeout = attemptTimeout
 
-// maxQueuedSegments bounds the memory of RunLive during an outage.
-const maxQueuedSegments = 30
+const (
+	// maxQueuedDuration of media bounds the memory of RunLive during an outage.
+	maxQueuedDuration = 2 * time.Minute
+	// minQueuedDuration is what a shorter segment counts for. The cluster saves none faster.
+	minQueuedDuration = time.Second / 8
+)
+
+// segmentQueue holds maxQueuedDuration of segments.
+type segmentQueue struct {
+	segments chan Segment
+	space    *semaphore.Weighted
+}
+
+func getQueueWeight(segment Segment) int64 { return int64(max(segment.Duration, minQueuedDuration)) }
+
+func (q segmentQueue) addSegment(segment Segment) {
+	_ = q.space.Acquire(context.Background(), getQueueWeight(segment)) // It fails only with its context.
+	q.segments <- segment
+}
+
+// takeSegment waits for a segment. isOpen is false once the queue is closed and empty.
+func (q segmentQueue) takeSegment() (segment Segment, isOpen bool) {
+	if segment, isOpen = <-q.segments; isOpen {
+		q.releaseSpace(segment)
+	}
+	return segment, isOpen
+}
+
+func (q segmentQueue) releaseSpace(taken Segment) { q.space.Release(getQueueWeight(taken)) }
 
 var errStandbyEnded = errors.New("input ended while another publisher was live, so none of it was saved; use --takeover to replace that publisher")
 
@@ -32,25 +63,31 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	defer stopReading()
 	var tasks sync.WaitGroup
 	prefetch := p.newTimelinePrefetch(uploadContext, &tasks)
+	input := newLiveReader(readContext, reader, prefetch.startOnce)
+	waitForAnswer := func(timeout time.Duration) { input.readAhead(prefetch.done, prefetch.startTime.Add(timeout)) }
 	needsParts := func() bool {
 		if p.options.IsTakeover { // The playlists may have parts, whose viewers would stall at a first segment without them.
-			prefetch.waitForAnswer(prefetchTimeout)
+			waitForAnswer(prefetchTimeout)
 		}
-		prefetch.waitForAnswer(firstKeyframeTimeout)
+		waitForAnswer(firstKeyframeTimeout)
 		return p.AcceptsParts()
 	}
-	source, err := newStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious, needsParts)
+	findPrevious := func() (segmenter.Previous, bool) {
+		waitForAnswer(prefetchTimeout)
+		return prefetch.getPrevious()
+	}
+	source, err := newStreamSource(input, nil, findPrevious, needsParts)
 	if err != nil {
 		return err
 	}
-	queue := make(chan Segment, maxQueuedSegments)
+	queue := segmentQueue{make(chan Segment, maxQueuedDuration/minQueuedDuration), semaphore.NewWeighted(int64(maxQueuedDuration))}
 	var readErr error // Set before queue is closed.
 	tasks.Go(func() {
-		defer close(queue)
+		defer close(queue.segments)
 		for paced := newPacedSource(readContext, source); readErr == nil; {
 			var segment Segment
-			if segment, readErr = paced.ReadSegment(); readErr == nil && (!segment.IsOpen || len(queue) == 0) {
-				queue <- segment
+			if segment, readErr = paced.ReadSegment(); readErr == nil && (!segment.IsOpen || len(queue.segments) == 0) {
+				queue.addSegment(segment)
 			}
 		}
 	})
@@ -58,10 +95,10 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	p.replaceFirst = func(first Segment) (Segment, error) {
 		for {
 			select {
-			case segment, isOpen := <-queue:
+			case segment, isOpen := <-queue.segments:
 				if !isOpen {
 					return first, errStandbyEnded
-				} else if segment.IsOpen {
+				} else if queue.releaseSpace(segment); segment.IsOpen {
 					continue
 				} else if taken = append(taken, segment); !segment.NeedsPreroll {
 					first, taken = segment, nil
@@ -77,7 +114,7 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 			taken = taken[1:]
 			return segment, nil
 		}
-		if segment, isOpen := <-queue; isOpen {
+		if segment, isOpen := queue.takeSegment(); isOpen {
 			<-prefetch.done
 			return segment, nil
 		}
@@ -85,36 +122,9 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	})
 	stopReading()
 	cancel(nil)
-	for range queue { // Discards what a failure has left, so that the reader can end.
+	for segment := range queue.segments { // Discards what a failure has left, so that the reader can end.
+		queue.releaseSpace(segment)
 	}
 	tasks.Wait()
 	return p.endAfter(ctx, err)
-}
-
-// cancellableReader returns ErrStopped when ctx ends, even from a read of a blocking pipe or terminal, which Close
-// does not interrupt. The abandoned read may still write to its buffer, which must not be used again.
-type cancellableReader struct {
-	ctx    context.Context
-	reader io.Reader
-	onRead func()
-}
-
-func (r cancellableReader) Read(buffer []byte) (int, error) {
-	if r.ctx.Err() != nil {
-		return 0, ErrStopped
-	}
-	var count int
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		count, err = r.reader.Read(buffer)
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		r.onRead()
-		return count, err
-	case <-r.ctx.Done():
-		return 0, ErrStopped
-	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/push"
@@ -148,4 +149,34 @@ func TestPipeIsReadDuringAnOutageAtItsStart(t *testing.T) {
 		require.Zero(t, runRealTimeInput(t, broadcast, 4, 4*time.Second))
 		require.Equal(t, []int64{5_000_000, 5_360_000, 5_720_000, 6_080_000}, cluster.startTicks)
 	})
+}
+
+// measureBlockedWrites pipes 30 frames per second for duration, and returns the longest time for which a write blocked.
+func measureBlockedWrites(t *testing.T, broadcast *push.Publisher, gopLength int64, duration time.Duration) (longest time.Duration) {
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		for index := range int64(30 * duration / time.Second) {
+			time.Sleep(time.Second / 30)
+			frame, start := mpegtstest.NewVideoFrame(index*3000, index*3000, index%gopLength == 0, 10), time.Now()
+			_, _ = writer.Write(mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: []media.Sample{frame}}))
+			longest = max(longest, time.Since(start))
+		}
+	}()
+	require.NoError(t, broadcast.RunLive(t.Context(), reader))
+	return longest
+}
+
+// The outage also delays the timeline, for which the first segment waits.
+func TestPipeIsReadThroughAnOutageOfTwoMinutesWithAnyGOP(t *testing.T) {
+	for _, gopLength := range []int64{60, 68, 75, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			broadcast, err := push.New(push.Options{
+				Servers: []string{"http://a"}, Channel: "news", StreamKey: "key", IsTakeover: true,
+				HTTPClient: &http.Client{Transport: &recoveringCluster{recoveryTime: time.Now().Add(2 * time.Minute)}},
+			})
+			require.NoError(t, err)
+			require.Zero(t, measureBlockedWrites(t, broadcast, gopLength, 130*time.Second), "GOPs of %d frames", gopLength)
+		})
+	}
 }

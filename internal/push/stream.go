@@ -11,6 +11,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
+const readBufferSize = 64 << 10
+
 // ErrStopped from the reader of a StreamSource ends the stream like io.EOF, but possibly inside a frame.
 var ErrStopped = errors.New("reading was stopped")
 
@@ -43,7 +45,7 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 }
 
 func newStreamSource(reader io.Reader, rewind func() error, findPrevious func() (segmenter.Previous, bool), needsParts func() bool) (*StreamSource, error) {
-	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
+	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, readBufferSize)}
 	addSegment := func(segment segmenter.Segment) {
 		if segment.IsOpen && !source.hasSegment { // A broadcast's first segment is saved whole.
 			return

@@ -22,7 +22,7 @@ const maxShiftCount = 3
 // prefetchTimeout ends before the first segment of a live input is complete.
 const prefetchTimeout = media.TargetDuration / 2
 
-// firstKeyframeTimeout is how long a live input is not read, so that its first segment can have parts.
+// firstKeyframeTimeout is how long a live input is not cut, so that its first segment can have parts.
 // Without them, a low-latency broadcast appears one segment later.
 const firstKeyframeTimeout = 300 * time.Millisecond
 
@@ -62,17 +62,8 @@ func (p *Publisher) newTimelinePrefetch(ctx context.Context, tasks *sync.WaitGro
 	return prefetch
 }
 
-// waitForAnswer returns at most timeout after the start.
-func (f *timelinePrefetch) waitForAnswer(timeout time.Duration) {
-	select {
-	case <-f.done:
-	case <-time.After(time.Until(f.startTime.Add(timeout))):
-	}
-}
-
-// findPrevious returns nothing after prefetchTimeout. publishFirst then continues the timestamps, but not the audio format of a silent input.
-func (f *timelinePrefetch) findPrevious() (segmenter.Previous, bool) {
-	f.waitForAnswer(prefetchTimeout)
+// getPrevious returns nothing before the answer. publishFirst then continues the timestamps, but not the audio format of a silent input.
+func (f *timelinePrefetch) getPrevious() (segmenter.Previous, bool) {
 	select {
 	case <-f.done:
 		return f.previous, f.exists
