@@ -34,6 +34,9 @@ type Publisher struct {
 	ID              ID
 	Name, Broadcast string
 	Health
+	// OwnerKey has the revision Epoch in the store while the server that measured Health owns the channel.
+	OwnerKey string
+	Epoch    int64
 }
 
 // Event types about a publisher.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +35,7 @@ var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) {
 // transcodeSegments takes the saved segments through the playlist's jobs and the FFmpeg encoder, and
 // returns the segments of each rendition that had a job.
 func transcodeSegments(t *testing.T, server *testServer) (*timeline.Channel, [][][]byte) {
-	log, segments := timeline.NewChannel(&timeline.Settings{Ladder: renditionLadder}, 1), server.getSegments()
+	log, segments := timeline.NewChannel(&timeline.Settings{Ladder: renditionLadder, GetReconnectWindow: func() time.Duration { return time.Minute }}, 1), server.getSegments()
 	results := make([][][]byte, len(renditionLadder))
 	for index, source := range server.getState().saved {
 		receipt, records, err := log.ProposeSource(source, 0, func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} })

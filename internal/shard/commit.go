@@ -31,6 +31,8 @@ func (m *Manager) runCommits(ctx context.Context) {
 			}
 		}
 		previousSentAt = sentAt
+		m.commitRoundAt.Store(int64(sentAt))
+		m.watchdog.recordProgress()
 		if leadTime := slow.computeLeadTime(sentAt); leadTime > 0 {
 			for _, s := range m.listShards() {
 				s.closeEntriesEarly(sentAt, leadTime, recent.computeAppendLeadTime(leadTime))
@@ -59,6 +61,7 @@ func (m *Manager) commit(ctx context.Context, proposals []*proposal, sentAt time
 	for index, p := range proposals {
 		transactions[index] = p.transaction
 	}
+	m.watchdog.isSuspended.Store(true)
 	results, revision, err := m.options.Store.Commit(ctx, transactions...)
 	for attempt := 1; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; attempt++ {
 		if attempt == 1 {
@@ -67,6 +70,7 @@ func (m *Manager) commit(ctx context.Context, proposals []*proposal, sentAt time
 		time.Sleep(commitRetryDelay)
 		results, revision, err = m.options.Store.Commit(ctx, transactions...)
 	}
+	m.watchdog.isSuspended.Store(false)
 	switch {
 	case ctx.Err() != nil:
 		return

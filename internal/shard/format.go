@@ -21,6 +21,8 @@ const (
 	headPrefix = "v1/shards/head/"
 	// historyKey holds a datedHistory, from format version 3.
 	historyKey = "v1/shards/history"
+	// revisionKey has no value. It is written to get a new revision.
+	revisionKey = "v1/shards/revision"
 	// logPrefix + index + "/" + position holds a logBatch.
 	logPrefix = "v1/shards/log/"
 )

@@ -1,17 +1,31 @@
 package shard
 
-import "github.com/pocket-arena/sparecast/internal/channel"
+import (
+	"time"
 
-// ListPublishers returns the announced broadcasts of the owned shards.
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+// ListPublishers returns the announced broadcasts of the owned shards, as of the latest round of commits.
+// A pause or an outage since then is not their silence.
 func (m *Manager) ListPublishers() (publishers []channel.Publisher) {
+	now := time.Duration(m.commitRoundAt.Load())
 	for _, s := range m.listShards() {
-		s.mutex.Lock()
-		for id, state := range s.channels {
-			if health := state.log.MeasureHealth(m.options.Now()); health != nil && state.log.IsAnnounced() {
-				publishers = append(publishers, channel.Publisher{ID: id, Name: state.name, Broadcast: state.log.GetAnnouncedBroadcast(), Health: *health})
-			}
+		publishers = s.appendPublishers(publishers, now)
+	}
+	return publishers
+}
+
+func (s *shard) appendPublishers(publishers []channel.Publisher, now time.Duration) []channel.Publisher {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ownerKey := formatKey(ownerPrefix, s.index)
+	for id, state := range s.channels {
+		if health := state.log.MeasureHealth(now); health != nil && state.log.IsAnnounced() {
+			publishers = append(publishers, channel.Publisher{
+				ID: id, Name: state.name, Broadcast: state.log.GetAnnouncedBroadcast(), Health: *health, OwnerKey: ownerKey, Epoch: s.epoch,
+			})
 		}
-		s.mutex.Unlock()
 	}
 	return publishers
 }

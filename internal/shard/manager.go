@@ -32,6 +32,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/batch"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
@@ -94,6 +95,8 @@ type Options struct {
 	GetLadder func(name string) *media.NamedLadder
 	// OnRecord, if set, receives each record that this server has committed. It must not block.
 	OnRecord func(record *timeline.Record, confirmedAt time.Duration)
+	// Abort ends the process if the commits are deadlocked. The default prints all stacks.
+	Abort func(error)
 	// Now reads the monotonic clock that Membership and Dispatcher use.
 	Now        func() time.Duration
 	Logger     *slog.Logger
@@ -114,8 +117,13 @@ type Manager struct {
 	// loadedEpochs holds the newest epoch of each shard that this process has used. Only runPlacement uses it.
 	loadedEpochs []int64
 
-	confirmations *batch.Group[struct{}, []int64]
-	cachedEpochs  atomic.Pointer[versionedEpochs]
+	// commitRoundAt is the time.Duration at which the latest round of commits began. Earlier outages have ended for all channels.
+	commitRoundAt atomic.Int64
+	watchdog      watchdog
+
+	revisionWrites *batch.Group[struct{}, int64]
+	confirmations  *batch.Group[struct{}, []int64]
+	cachedEpochs   atomic.Pointer[versionedEpochs]
 }
 
 // NewManager returns a manager that owns nothing until Run.
@@ -129,13 +137,22 @@ func NewManager(options Options) (*Manager, error) {
 	if err := options.Settings.Ladder.Validate(); err != nil {
 		return nil, err
 	}
+	if options.Abort == nil {
+		options.Abort = abortProcess
+	}
 	options.Settings.GetDate = time.Now
+	options.Settings.IsServerRunning = func(id uint32, revision int64) bool {
+		view, _ := options.Membership.GetView()
+		server, _ := view.FindServer(cluster.ServerID(id))
+		return server.IsLive() && server.StartRevision < revision
+	}
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], MaxCount), directory: newDirectory(options.ShardCount)}
 	m.claims = make([]atomic.Pointer[<-chan struct{}], MaxCount)
 	m.failures = make([]atomic.Pointer[failure], MaxCount)
 	m.loadedEpochs = make([]int64, MaxCount)
 	m.metrics = newMetrics(options.Registerer, options.Settings.Ladder, m)
 	m.confirmations = batch.NewGroup(minConfirmationInterval, maxConfirmationWait, m.readEpochs)
+	m.revisionWrites = batch.NewGroup(timing.Tick, maxConfirmationWait, m.writeRevisionKey)
 	return m, nil
 }
 
@@ -147,6 +164,7 @@ func (m *Manager) Run(ctx context.Context) {
 	group.Go(func() { m.publishLoads(ctx) })
 	group.Go(func() { m.runPlacement(ctx) })
 	group.Go(func() { m.runCommits(ctx) })
+	group.Go(func() { m.watchdog.run(ctx, m.options.Abort) })
 	group.Go(func() { m.runSweeps(ctx) })
 	group.Wait()
 	for _, s := range m.listShards() {

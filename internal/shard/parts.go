@@ -85,8 +85,10 @@ func (m *Manager) waitForPart(ctx context.Context, query PartQuery, lockShard fu
 		if err != nil {
 			return timeline.Piece{}, err
 		}
-		piece, changed, err := m.findNamedPart(s.channels[query.Channel], query)
-		s.mutex.Unlock()
+		piece, changed, err := func() (timeline.Piece, <-chan struct{}, error) {
+			defer s.mutex.Unlock()
+			return m.findNamedPart(s.channels[query.Channel], query)
+		}()
 		if changed == nil {
 			return piece, err
 		}

@@ -128,7 +128,7 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		case r.source.Object.Revision < max(s.head.floor, r.channel.BanEndRevision):
 			r.err = timeline.ErrStaleObject
 		default:
-			if r.source.NextLadder = nil; r.channel.Ladder != "" && r.source.Index == 0 {
+			if r.source.NextLadder = nil; r.channel.Ladder != "" && !state.log.IsLive() {
 				r.source.NextLadder = m.options.GetLadder(r.channel.Ladder)
 			}
 			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, m.newJobSelector(r.channel, state.log.SelectLadder(r.source).Video, r.source.Info))

@@ -202,8 +202,10 @@ func (m *Manager) waitForPlaylist(
 		if err != nil {
 			return nil, nil, err
 		}
-		text, changed, err := m.readRendition(s.channels[query.Channel], query, minSequence, m.options.Now())
-		s.mutex.Unlock()
+		text, changed, err := func() ([]byte, <-chan struct{}, error) {
+			defer s.mutex.Unlock()
+			return m.readRendition(s.channels[query.Channel], query, minSequence, m.options.Now())
+		}()
 		if changed == nil {
 			return text, s, err
 		}

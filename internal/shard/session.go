@@ -7,6 +7,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // SessionRequest asks for the publish session of a stream.
@@ -42,6 +44,18 @@ func (m *Manager) OpenSession(ctx context.Context, session SessionRequest) (epoc
 		return 0, fmt.Errorf("broadcast %q: %w", session.Broadcast, timeline.ErrBroadcastClosed)
 	}
 	return epoch, nil
+}
+
+// AdvanceRevision returns a revision above all that were committed before the call. Concurrent calls share one write.
+func (m *Manager) AdvanceRevision(ctx context.Context) (int64, error) {
+	return m.revisionWrites.Do(ctx, struct{}{})
+}
+
+func (m *Manager) writeRevisionKey([]struct{}) ([]int64, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Failover)
+	defer cancel()
+	_, revision, err := m.options.Store.Commit(ctx, kv.Transaction{Puts: []kv.Entry{{Key: revisionKey}}})
+	return []int64{revision}, err
 }
 
 // ReportSession answers without a commit. That is safe on a deposed owner too: only a commit replaces a broadcast,

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -63,8 +64,11 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.applyOpenSession(*record.session, commit)
 	case KindDropSession:
 		c.removeStandby(record.session.Broadcast)
+	case KindRefuse:
+		c.refusedIndex = record.Sequence
 	case KindClose:
 		c.closeBroadcast()
+		c.endedBroadcasts = append(c.endedBroadcasts[max(0, len(c.endedBroadcasts)+1-maxEndedBroadcasts):], hashName(c.broadcast.name))
 		fallthrough
 	case KindTimeout:
 		c.isEnded, c.isAnnounced, c.isClosing, c.activeAt = true, false, false, commit.ConfirmedAt
@@ -104,13 +108,14 @@ func (c *Channel) applyDue(nextSequence int64, commit Commit) {
 }
 
 func (c *Channel) applySource(source *sourceRecord, commit Commit) {
-	c.applyIncumbent(&source.Source, commit)
+	c.applyIncumbent(&source.Source)
 	if source.Index == 0 || hasNewFormat(&c.broadcast.lastInfo, &source.Info) {
 		clear(c.broadcast.peakBitrates)
 	}
 	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
-	if c.isEnded, c.refusedIndex = false, 0; !c.isSealing { // A seal is no sign of the publisher.
-		c.activeAt = commit.ConfirmedAt
+	isSeal := c.open != nil && c.open.Object.Key == source.Object.Key
+	if c.isEnded, c.refusedIndex = false, 0; !isSeal { // A seal is no sign of the publisher.
+		c.recordSave(commit)
 	}
 	c.advanceMediaClock(&source.Source, commit.SentAt)
 
@@ -118,8 +123,11 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
 		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.GetLadder())),
 	}
-	if c.isSealing && c.open.savedAt != 0 {
-		s.sealDelay = s.savedAt - c.open.savedAt
+	if c.open != nil {
+		s.openedAt = c.open.openedAt
+	}
+	if isSeal {
+		s.lastPartRevision, s.sealDelay = c.activeRevision, s.savedAt-cmp.Or(c.open.savedAt, s.savedAt)
 	}
 	c.applyVariants(&s.sourceRecord, commit)
 	c.open, c.isSealing, c.hadParts = nil, false, c.hadParts || len(s.Parts) > 0
@@ -131,6 +139,11 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	}
 	c.segments = append(c.segments, s)
 	c.recordBitrate(SourceIndex, s)
+}
+
+// recordSave restarts the publisher's timeouts.
+func (c *Channel) recordSave(commit Commit) {
+	c.activeRevision, c.activeAt, c.sessions.incumbent.progressedAt = commit.Revision, commit.ConfirmedAt, commit.ConfirmedAt
 }
 
 // recordBitrate tracks the peak segment bit rate, which RFC 8216, 4.1 measures over runs of segments

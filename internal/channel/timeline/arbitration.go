@@ -27,6 +27,11 @@ const (
 	silenceTimeout = 2 * timing.Failure
 	// segmentTimeout after a save, a publisher has missed a segment.
 	segmentTimeout = media.TargetDuration + silenceTimeout
+	// unreachableTimeout without a Report ends the precedence of a stream whose server is running. Within it, that
+	// server has replaced a stalled connection, and viewers still have a buffer.
+	unreachableTimeout = 2 * timing.Failover
+	// maxUploadExtension bounds the time after segmentTimeout for which unsaved numbered segments keep the turn.
+	maxUploadExtension = timing.Session
 	// standbyTimeout without a Report closes a standby. It outlasts the retries of its first segment.
 	standbyTimeout = 3 * timing.Session
 	// MaxTakeoverDelay bounds the time from a takeover's first claim to VerdictPublish.
@@ -40,7 +45,7 @@ type Activity uint8
 const (
 	ActivityIdle    Activity = iota // No media has arrived since the previous Report.
 	ActivitySending                 // Media has arrived.
-	ActivityBacklog                 // Segments wait to be saved, so the input may be unread, or may have ended.
+	ActivityBacklog                 // Segments wait to be saved, so the input may be unread, or may have ended. Also for numbered ones.
 	ActivityEnded                   // The input has ended, and its rest is being saved.
 	ActivityClosed                  // The server saves nothing more.
 )
@@ -116,7 +121,7 @@ type liveness uint8
 
 const (
 	delivering liveness = iota // Media arrives. It has precedence.
-	draining                   // Its server is saving a backlog or the end. It has precedence.
+	draining                   // Its server is saving a backlog or the end, or is running but unreachable. It has precedence.
 	silent                     // It is connected without media, and its server may hold an unsaved end.
 	absent                     // It has left, or its server cannot report or save.
 )
@@ -143,11 +148,20 @@ func (c *Channel) getIncumbentLiveness(challenger *session, now time.Duration) l
 	case c.isEnded || incumbent.activity == ActivityClosed:
 		return absent
 	case incumbent.IsStream && (challenger.IsStream || !hasRecentSegment || incumbent.getLiveness(now) == draining):
-		return incumbent.getLiveness(now)
-	case hasRecentSegment || now < incumbent.progressedAt+silenceTimeout:
+		return c.getStreamLiveness(now)
+	case hasRecentSegment || now < max(incumbent.progressedAt+silenceTimeout, incumbent.uploadingUntil):
 		return delivering
 	}
 	return absent
+}
+
+// getStreamLiveness is getLiveness for the incumbent. Missing reports show only that two servers cannot talk, unless its server has failed.
+func (c *Channel) getStreamLiveness(now time.Duration) liveness {
+	incumbent, isServerRunning := &c.sessions.incumbent, c.settings.IsServerRunning
+	if delay := now - incumbent.reportedAt; delay >= silenceTimeout && delay < unreachableTimeout && isServerRunning != nil && isServerRunning(incumbent.Server, incumbent.Epoch) {
+		return draining
+	}
+	return incumbent.getLiveness(now)
 }
 
 // getExpiry returns when a standby is closed. Once a later session has published, it must deliver without interruption:
@@ -213,6 +227,9 @@ func (s *session) recordActivity(activity Activity, now time.Duration) {
 
 func (c *Channel) reportIncumbent(report *Report, now time.Duration) Verdict {
 	if !report.HasSession {
+		if report.Activity == ActivityBacklog {
+			c.sessions.incumbent.uploadingUntil = min(now+timing.Failover, c.activeAt+segmentTimeout+maxUploadExtension)
+		}
 		return VerdictPublish
 	}
 	c.sessions.incumbent.recordActivity(report.Activity, now)
@@ -272,7 +289,7 @@ func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdic
 	switch liveness := c.getIncumbentLiveness(challenger, now); {
 	case liveness == absent:
 	case isTakeover:
-		if incumbent.IsStream && incumbent.getLiveness(now) != absent {
+		if incumbent.IsStream && c.getStreamLiveness(now) != absent {
 			return VerdictWait
 		}
 	case liveness == delivering && (!challenger.IsStream || incumbent.progressedAt > challenger.claim.firstAt && (!incumbent.IsStream || now < incumbent.sendingUntil)):

@@ -28,7 +28,7 @@ const (
 type SelectFunc func(outputs []media.Output, isStreamed bool) job.Selection
 
 // ProposeSource decides on an uploaded segment. For a new segment it calls selectJobs and returns
-// records, and the receipt is valid once they are committed; a retry gets a receipt only.
+// records, and the receipt is valid once they are committed; a retry gets a receipt only. An error may have records too.
 // At most one call of ProposeSource or ProposeClose may precede each call of Propose.
 func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs SelectFunc) (Receipt, []Record, error) {
 	isCurrent := source.Broadcast == c.broadcast.name
@@ -42,7 +42,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	case source.MustContinue && !c.IsOffline() && (hasTimestampJump(new(c.GetNewestInfo()), &source.Info) || c.overlapsNewestPart(&source.Info)):
 		return Receipt{}, nil, ErrTimelineAdvanced
 	case c.hasEndTag() && (source.NeedsPreroll || isCurrent && !source.Info.IsDecodingStart()):
-		c.refusedIndex = max(c.refusedIndex, source.Index)
+		return Receipt{}, c.proposeRefusal(source.Index), ErrPrerollExpired
+	case c.extendsOutdatedGOP(&source, now):
 		return Receipt{}, nil, ErrPrerollExpired
 	case c.waitsForEndTag(&source):
 		return Receipt{}, nil, ErrSealing
@@ -89,6 +90,15 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		receipt.Obstacle = record.obstacle
 	}
 	return receipt, records, nil
+}
+
+// proposeRefusal lets the publisher skip index.
+func (c *Channel) proposeRefusal(index int64) []Record {
+	if index > c.refusedIndex && c.settings.Format.GetVersion() >= 5 {
+		return []Record{{Kind: KindRefuse, Channel: c.id, Sequence: index}}
+	}
+	c.refusedIndex = max(c.refusedIndex, index)
+	return nil
 }
 
 // newSourceRecord adds the jobs and the deadline to the next segment.
@@ -203,9 +213,11 @@ func (c *Channel) PrepareClose(name string) (isReady bool) {
 	return false
 }
 
-// ProposeClose ends the named broadcast for good. Ending the current broadcast again has no effect.
+// ProposeClose ends the named broadcast for good. A retry has no effect, also after the next broadcast has begun.
 func (c *Channel) ProposeClose(name string) ([]Record, error) {
 	switch {
+	case slices.Contains(c.endedBroadcasts, hashName(name)):
+		return nil, nil
 	case name != c.broadcast.name:
 		return nil, fmt.Errorf("broadcast %q is not the channel's current one: %w", name, ErrBroadcastClosed)
 	case c.isClosed(name):
@@ -258,15 +270,20 @@ func (c *Channel) findDisconnectInstant() time.Duration {
 func (c *Channel) EndOutage(now time.Duration) {
 	c.activeAt, c.trimmableAt, c.wakeAt = now, now+reloadGrace, 0
 	c.sessions.restartTimeouts(now)
+	for _, ended := range c.endedWindows {
+		ended.activeAt = now
+	}
 }
 
+func hashName(name string) uint64 { return object.ComputeChecksum([]byte(name)) }
+
 func (c *Channel) isClosed(name string) bool {
-	return slices.Contains(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
+	return slices.Contains(c.closedBroadcasts, hashName(name))
 }
 
 func (c *Channel) closeBroadcast() {
 	if name := c.broadcast.name; name != "" && !c.isClosed(name) {
-		c.closedBroadcasts = append(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
+		c.closedBroadcasts = append(c.closedBroadcasts, hashName(name))
 		c.limitClosedBroadcasts(maxClosedBroadcasts)
 	}
 }

@@ -27,6 +27,8 @@ const SourceIndex = -1
 const (
 	maxClosedBroadcasts        = 1024
 	maxClosedBroadcastsOffline = 32
+	// maxEndedBroadcasts covers the streams that can wait behind one whose end is repeated.
+	maxEndedBroadcasts = 1 + maxStandbyCount + 1
 )
 
 // Settings are shared by all channels.
@@ -36,6 +38,8 @@ type Settings struct {
 	GetReconnectWindow func() time.Duration
 	// ListFailureInstants, if set, returns when servers have failed.
 	ListFailureInstants func() []time.Duration
+	// IsServerRunning, if set, reports whether a server still commits heartbeats, in a process that started before revision.
+	IsServerRunning func(server uint32, revision int64) bool
 	// Timing is NewDefaultTiming if it is zero.
 	Timing Timing
 	// GetDate reads the wall clock for EXT-X-PROGRAM-DATE-TIME, and for nothing else. If it is nil, segments have no date.
@@ -57,6 +61,7 @@ type Channel struct {
 	broadcast             broadcast
 	sessions              sessions
 	closedBroadcasts      []uint64 // Hashes of names, oldest first.
+	endedBroadcasts       []uint64 // The newest of those that KindClose has closed.
 	isEnded               bool
 	isAnnounced           bool // EventStarted was emitted, and EventEnded has not followed.
 	// nextDueSequence is the first segment whose entries are not listed, even if they are committed.
@@ -66,11 +71,15 @@ type Channel struct {
 	heldSequence int64
 	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
 	endedRevision int64
-	windowID      WindowID
-	hadParts      bool              // A segment of the window has had parts.
-	ladder        media.NamedLadder // Zero if windowID is; see ladder.go.
-	firstPreroll  []object.Ref      // The result of listFallbackPreroll for segments[0].
-	endedWindows  []*Channel        // Oldest first; see ended.go.
+	// activeRevision committed the publisher's last segment or part. It is 0 after a snapshot of a version below 5.
+	activeRevision int64
+	// refusedIndex is the highest index since the last source that got ErrPrerollExpired, or 0. Those may be skipped.
+	refusedIndex int64
+	windowID     WindowID
+	hadParts     bool              // A segment of the window has had parts.
+	ladder       media.NamedLadder // Zero if windowID is; see ladder.go.
+	firstPreroll []object.Ref      // The result of listFallbackPreroll for segments[0].
+	endedWindows []*Channel        // Oldest first; see ended.go.
 
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
@@ -79,8 +88,6 @@ type Channel struct {
 	mediaClock time.Duration
 	// initialLead is how far mediaClock was ahead at the start of the broadcast.
 	initialLead time.Duration
-	// refusedIndex is the highest index since the last source that got ErrPrerollExpired, or 0. Those may be skipped.
-	refusedIndex int64
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// isClosing is set from PrepareClose until the broadcast ends.
@@ -109,9 +116,13 @@ type segment struct {
 	sequence      int64
 	savedRevision int64
 	entries       []entry // By ladder index.
+	// lastPartRevision committed the last part of a sealed segment. It is 0 for others, and after a snapshot of a version below 5.
+	lastPartRevision int64
 
 	// savedAt is when the owner listed the source. A successor's value is no later.
 	savedAt time.Duration
+	// openedAt is when its first part was saved, or 0. It is not stored.
+	openedAt time.Duration
 	// savedAtError is by how much a successor's savedAt may be too early.
 	savedAtError time.Duration
 	// sealDelay is how long before savedAt a sealed segment got its last part. It is not stored.
@@ -164,6 +175,11 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 		c.sessions.codeFields(codec)
 		codeOptional(codec, &c.open, (*openSegment).codeFields)
 	}
+	if codec.Version() >= 5 {
+		wire.Int(codec, &c.activeRevision)
+		wire.Int(codec, &c.refusedIndex)
+		wire.Slice(codec, &c.endedBroadcasts, func(hash *uint64, codec *wire.Codec) { wire.Fixed(codec, hash) })
+	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.GetLadder()) {
 		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.GetLadder()))
 	}
@@ -180,6 +196,9 @@ func (s *segment) codeFields(codec *wire.Codec) {
 			e.codeFields(codec)
 		}
 	})
+	if codec.Version() >= 5 {
+		wire.Int(codec, &s.lastPartRevision)
+	}
 }
 
 // GetBroadcast returns the name of the newest broadcast.

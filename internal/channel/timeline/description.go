@@ -58,7 +58,7 @@ type EntryDescription struct {
 }
 
 // GetSilence returns the time since a live channel's last source was saved, or since commits resumed.
-func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.activeAt }
+func (c *Channel) GetSilence(now time.Duration) time.Duration { return max(0, now-c.activeAt) }
 
 // Describe returns the committed state of the window.
 func (c *Channel) Describe() Description {

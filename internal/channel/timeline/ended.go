@@ -33,6 +33,15 @@ func (c *Channel) FindWindow(id WindowID) *Channel {
 	return nil
 }
 
+// FindOutgoingWindow returns the window that precedes the newest one, until that has an entry in a rendition. Otherwise,
+// or if that window is no longer listed, it returns nil. A client that polls needs this time to see the last entry.
+func (c *Channel) FindOutgoingWindow(rendition int) *Channel {
+	if len(c.endedWindows) == 0 || c.GetPosition(rendition, ViewGaps).NextSequence > c.firstSequence {
+		return nil
+	}
+	return c.endedWindows[len(c.endedWindows)-1]
+}
+
 // proposeWindow returns the records that precede the first source of a window.
 func (c *Channel) proposeWindow(first *Source) []Record {
 	switch {
@@ -50,11 +59,14 @@ func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 		ended := NewChannel(c.settings, c.id)
 		ended.windowID, ended.segments, ended.firstPreroll, ended.activeAt = c.windowID, slices.Clone(c.segments), c.firstPreroll, c.activeAt
 		ended.firstSequence, ended.discontinuitySequence, ended.nextDueSequence = c.firstSequence, c.discontinuitySequence, c.GetNextSequence()
-		ended.hadParts = c.hadParts
+		ended.hadParts, ended.endedRevision = c.hadParts, c.endedRevision
 		ended.setLadder(c.ladder)
 		c.endedWindows = append(c.endedWindows, ended)
 	}
 	c.applyTrim(c.GetNextSequence())
+	if !slices.Equal(ladder.Video, c.GetLadder()) {
+		clear(c.broadcast.peakBitrates)
+	}
 	c.windowID, c.hadParts = id, false
 	c.setLadder(ladder)
 }

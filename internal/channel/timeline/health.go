@@ -60,6 +60,7 @@ func (c *Channel) classifyPace(silence time.Duration) channel.Pace {
 		mediaTime, realTime = mediaTime+c.segments[index].Info.Duration, realTime+c.segments[index].savedAt-c.segments[index-1].savedAt
 		switch isSlow := mediaTime.Seconds() < minSteadyRate*realTime.Seconds(); {
 		case mediaTime < minPaceInterval:
+		case isSlow && c.segments[index].Index == 0 && index > 1: // The frames before a disconnect are saved late, for the same stall.
 		case !isSlow && !isAfterSlowInterval:
 			return channel.PaceSteady
 		case !isSlow:

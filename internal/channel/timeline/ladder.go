@@ -27,7 +27,8 @@ func (c *Channel) GetAudioName() string { return c.ladder.AudioName }
 
 // SelectLadder returns the ladder that source would get.
 func (c *Channel) SelectLadder(source *Source) *media.NamedLadder {
-	if !c.hasEndTag() || source.Broadcast == c.broadcast.name {
+	// An owner of release 0.4 would give a resumed broadcast's new ladder the old one's peak bitrates.
+	if !c.hasEndTag() || source.Broadcast == c.broadcast.name && c.settings.Format.GetVersion() < 5 {
 		return c.GetNamedLadder()
 	}
 	return c.getNextLadder(source)

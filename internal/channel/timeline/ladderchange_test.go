@@ -83,7 +83,7 @@ func TestEachWindowHasItsOwnLadder(t *testing.T) {
 	o.advance(o.settings.GetReconnectWindow() + time.Second)
 	require.False(t, o.IsLive())
 	o.save(o.newSource("next", 1), 4)
-	require.Equal(t, lowestAndAudio, o.GetNamedLadder(), "a broadcast that resumes in a new window")
+	require.Equal(t, &media.NamedLadder{Video: o.settings.Ladder}, o.GetNamedLadder(), "a broadcast that resumes in a new window")
 }
 
 func TestStandbyFromBeforeTheEndContinuesTheWindowWithItsLadder(t *testing.T) {

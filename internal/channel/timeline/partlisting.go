@@ -230,13 +230,14 @@ func (p PartPlaylist) ComparePart(awaited PartPosition) (isListed, isTooFar bool
 // first, as in a blocking reload. No playlist lists it under that name.
 func (c *Channel) FindPart(rendition int, position PartPosition) (Piece, error) {
 	p := c.GetPartPlaylist(rendition, 0)
+	isHinted := position == p.GetNextPart() // A rendition hints at it until the sealed segment's entry is listed.
 	if s := c.findSegment(position.Sequence); s != nil && position.Index > 0 && position.Index == len(s.Parts) && position.Index == len(p.ListParts(s.sequence)) {
 		position = PartPosition{Sequence: s.sequence + 1}
 	}
 	switch {
 	case position.Index >= 0 && position.Index < len(p.ListParts(position.Sequence)):
 		return c.locatePart(rendition, position), nil
-	case position == p.GetNextPart() && p.HasParts() && !c.hasEndTag():
+	case (isHinted || position == p.GetNextPart()) && p.HasParts() && !c.hasEndTag():
 		return Piece{}, ErrPartPending
 	}
 	return Piece{}, ErrPartNotFound

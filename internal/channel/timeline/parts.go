@@ -19,7 +19,7 @@ import (
 //	complete  KindSource has committed it with all parts of the open state, and possibly more.
 //
 // If its publisher cannot complete it, the owner seals it: it commits the open state as the complete segment. That precedes
-// the next broadcast's first segment and the end of this one. Only a ban discards it, with its window.
+// the next broadcast's first segment and the end of this one, and bounds its age. Only a ban discards it, with its window.
 
 var (
 	// ErrPartRefused refuses an open source. The segment may still be saved once it is complete.
@@ -31,7 +31,7 @@ var (
 // openSegment is the committed part of the next segment.
 type openSegment struct {
 	sourceRecord
-	savedAt time.Duration // Of its newest part. It is not stored.
+	openedAt, savedAt time.Duration // Of its first and of its newest part. They are not stored.
 }
 
 // partRecord appends parts to the open segment.
@@ -171,7 +171,7 @@ func (c *Channel) applyPart(record *Record, commit Commit) error {
 		return fmt.Errorf("channel %s: part of sequence %d does not continue sequence %d", c.id, record.Sequence, c.GetNextSequence())
 	}
 	if part.first != nil {
-		opened := &openSegment{sourceRecord: *part.first}
+		opened := &openSegment{sourceRecord: *part.first, openedAt: commit.ConfirmedAt}
 		c.applyVariants(&opened.sourceRecord, commit)
 		c.open, c.hadParts = opened, true
 	} else {
@@ -179,7 +179,8 @@ func (c *Channel) applyPart(record *Record, commit Commit) error {
 		c.open.Info.Duration, c.open.Info.FrameCount, c.open.Info.VideoSize = media.SumParts(c.open.Parts).Duration, part.frameCount, part.videoSize
 		c.applyVariants(&c.open.sourceRecord, commit)
 	}
-	c.open.savedAt, c.activeAt, c.sessions.incumbent.progressedAt = commit.ConfirmedAt, commit.ConfirmedAt, commit.ConfirmedAt
+	c.open.savedAt = commit.ConfirmedAt
+	c.recordSave(commit)
 	return nil
 }
 
@@ -195,6 +196,14 @@ func (c *Channel) applyVariants(next *sourceRecord, commit Commit) {
 	}
 	next.variants.addDeadlines(next.Parts, commit.ConfirmedAt)
 	next.variants.newestDueAt = commit.ConfirmedAt + minPartDelay
+}
+
+// sealOutdatedSegment bounds the age of the open segment, which keeps the objects of its whole shard on disk. A real-time
+// publisher completes it earlier, even if it is silent for the reconnect window.
+func (c *Channel) sealOutdatedSegment(now time.Duration) {
+	if c.open != nil && c.hasReached(max(c.open.openedAt, c.trimmableAt)+c.settings.GetReconnectWindow()+media.MaxSegmentDuration, now) {
+		c.isSealing = true
+	}
 }
 
 // IsSealing reports whether ProposeSeal must precede the next Propose.

@@ -34,6 +34,7 @@ func (c *Channel) Propose(records []Record, now time.Duration) []Record {
 	records = c.proposeEntries(records, incomplete)
 	records = c.proposeDue(records, now)
 	if !c.hasRequestRecord {
+		c.sealOutdatedSegment(now)
 		records = c.proposeRelease(records, now)
 		records = c.proposeLifecycle(records, now)
 	}

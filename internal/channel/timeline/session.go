@@ -45,6 +45,8 @@ type session struct {
 	reportedAt, progressedAt time.Duration
 	// sendingUntil is when the latest ActivitySending lapses. A save does not extend it, since its media may be old.
 	sendingUntil time.Duration
+	// uploadingUntil is when the latest Report of an unsaved numbered segment lapses.
+	uploadingUntil time.Duration
 	// hasLapsed is set if a standby went unreported for silenceTimeout. Its publisher may have left meanwhile.
 	hasLapsed bool
 	// isLeaving is as in the latest Report.
@@ -171,7 +173,7 @@ func (c *Channel) removeStandby(broadcast string) {
 }
 
 // applyIncumbent precedes the other effects of a source.
-func (c *Channel) applyIncumbent(source *Source, commit Commit) {
+func (c *Channel) applyIncumbent(source *Source) {
 	if source.Broadcast != c.broadcast.name {
 		c.closeBroadcast()
 		c.broadcast.name, c.broadcast.epoch, c.sessions.incumbent = source.Broadcast, source.getEpoch(), session{}
@@ -182,8 +184,5 @@ func (c *Channel) applyIncumbent(source *Source, commit Commit) {
 	}
 	if c.sessions.claimant.Broadcast == source.Broadcast {
 		c.sessions.claimant = session{}
-	}
-	if !c.isSealing {
-		c.sessions.incumbent.progressedAt = commit.ConfirmedAt
 	}
 }

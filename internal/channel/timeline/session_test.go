@@ -106,6 +106,9 @@ func (s *sessionScenario) runAction(p *scenarioPublisher, action string) (outcom
 	case action == "pauses":
 		p.isReporting = false
 		return "ok"
+	case action == "stalls":
+		p.isReporting, s.settings.IsServerRunning = false, func(uint32, int64) bool { return true }
+		return "ok"
 	case action == "starts":
 		s.revision++
 		p.report.Epoch = s.revision

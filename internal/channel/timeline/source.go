@@ -24,8 +24,8 @@ var (
 	ErrStaleObject = errors.New("upload is too old to be committed")
 	// ErrTimelineAdvanced refuses a source with MustContinue.
 	ErrTimelineAdvanced = errors.New("first segment does not continue the channel's timestamps")
-	// ErrPrerollExpired refuses a source that cannot be decoded without those of an ended window.
-	ErrPrerollExpired = errors.New("playlists have ended since the segment's keyframe; continue with a segment that starts with a keyframe")
+	// ErrPrerollExpired refuses a source that cannot be decoded without outdated ones, or those of an ended window.
+	ErrPrerollExpired = errors.New("segment's keyframe is too old, or the playlists have ended since; continue with a segment that starts with a keyframe")
 )
 
 // IndexConflictError refuses a skipped index, or different bytes for a saved index.

@@ -129,6 +129,9 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
 			s.savedAt = now - max(MaxResultTimeout, laterDuration)
 		}
+		if lastPartAt, isKnown := findInstant(s.lastPartRevision); isKnown && s.lastPartRevision != 0 {
+			s.sealDelay = max(0, s.savedAt-lastPartAt)
+		}
 		s.savedAtError = min(now-s.savedAt, maxSavedAtError)
 		if isFailover && s.selectedCount > 0 && s.entries[0].state == open {
 			s.minResultTimeout = min(now-s.savedAt+failoverGrace, MaxResultTimeout)
@@ -142,6 +145,12 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 			source.recoverPartDeadlines(now, isFailover, findInstant)
 		}
 	}
+	if c.open != nil {
+		c.activeRevision = cmp.Or(c.activeRevision, c.open.Object.GetLastChunk().Revision) // That precedes the part's commit by one write.
+		if savedAt, isKnown := findInstant(c.activeRevision); isKnown {
+			c.open.savedAt = savedAt
+		}
+	}
 	c.recoverPacing(now, findInstant)
 	return jobs
 }
@@ -150,10 +159,13 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 // getServedTime returns for how long the cluster has been available since the commit of a revision.
 // The publisher still gets minWindow to reach the new owner.
 func (c *Channel) ResumeSilence(now, minWindow time.Duration, getServedTime func(revision int64) time.Duration) {
+	for _, ended := range c.endedWindows {
+		ended.ResumeSilence(now, minWindow, getServedTime)
+	}
 	switch {
 	case len(c.segments) == 0:
 	case !c.isEnded:
-		servedTime := getServedTime(c.segments[len(c.segments)-1].savedRevision)
+		servedTime := getServedTime(cmp.Or(c.activeRevision, c.segments[len(c.segments)-1].savedRevision))
 		c.activeAt = now - max(0, min(servedTime, c.settings.GetReconnectWindow()-minWindow))
 		if !c.sessions.incumbent.IsStream && servedTime >= segmentTimeout+timing.Failover {
 			c.sessions.incumbent.progressedAt = c.activeAt // It missed a segment before the previous owner failed.

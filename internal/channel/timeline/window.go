@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -57,11 +58,24 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 // since the oldest listed object keeps those of the whole shard on disk. A real-time publisher stays
 // below the bound even if it is silent for the reconnect window. The newest segment always remains.
 func (c *Channel) countOutdatedSegments(segments []*segment, now time.Duration) (count int) {
-	maxAge := c.settings.GetReconnectWindow() + 2*minListingDuration
-	for count < len(segments)-1 && now >= max(segments[count].savedAt, c.trimmableAt)+maxAge {
+	for count < len(segments)-1 && c.hasReached(c.getOutdatedInstant(segments[count]), now) {
 		count++
 	}
 	return count
+}
+
+func (c *Channel) getOutdatedInstant(s *segment) time.Duration {
+	return max(cmp.Or(s.openedAt, s.savedAt), c.trimmableAt) + c.settings.GetReconnectWindow() + 2*minListingDuration
+}
+
+// extendsOutdatedGOP reports whether source would keep an outdated segment in the window, as its listed preroll.
+func (c *Channel) extendsOutdatedGOP(source *Source, now time.Duration) bool {
+	if c.IsOffline() || c.open != nil || source.Broadcast != c.broadcast.name || source.Info.IsDecodingStart() {
+		return false
+	}
+	newest := c.segments[len(c.segments)-1]
+	preroll := c.findListedPreroll(newest)
+	return !newest.Info.IsDecodingStart() && len(preroll) > 0 && now >= c.getOutdatedInstant(preroll[0])
 }
 
 func countExpiredSegments(segments []*segment, now time.Duration) int {

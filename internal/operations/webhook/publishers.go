@@ -140,7 +140,7 @@ func (r *Reporter) buildTransactions(publishers []channel.Publisher) (transactio
 	return append(transactions, r.refusals...), len(r.refusals)
 }
 
-// buildChangeTransaction is conditional on the mirrored key, so an outdated mirror or a former owner repeats no event.
+// buildChangeTransaction is conditional on the mirrored key and the epoch, so an outdated mirror or a former owner causes no event.
 func (r *Reporter) buildChangeTransaction(p channel.Publisher) (transaction kv.Transaction, isDue bool) {
 	stored, exists := r.starving[p.ID]
 	key, wasStarving := starvingKeyPrefix+p.ID.String(), exists && string(stored.Value) == p.Broadcast
@@ -157,7 +157,7 @@ func (r *Reporter) buildChangeTransaction(p channel.Publisher) (transaction kv.T
 	default:
 		return transaction, false
 	}
-	if transaction.Conditions = []kv.Condition{{Key: key, Revision: stored.Revision}}; event.Type != "" {
+	if transaction.Conditions = []kv.Condition{{Key: key, Revision: stored.Revision}, {Key: p.OwnerKey, Revision: p.Epoch}}; event.Type != "" {
 		transaction.Puts = append(transaction.Puts, encodeEvent(p.ID, event))
 	}
 	return transaction, true

@@ -31,7 +31,7 @@ func TestStarvationAndRefusalsAreReportedOnce(t *testing.T) {
 				IsEnabled: func() bool { return true }, IsLive: func(channel.ID) bool { return pace.Load() != channel.Pace("") },
 				ListPublishers: func() []channel.Publisher {
 					if current := pace.Load().(channel.Pace); current != "" {
-						return []channel.Publisher{{ID: 1, Name: "news", Broadcast: "b1", Health: channel.Health{Pace: current}}}
+						return []channel.Publisher{{ID: 1, Name: "news", Broadcast: "b1", Health: channel.Health{Pace: current}, OwnerKey: "owner"}}
 					}
 					return nil
 				},
@@ -62,5 +62,21 @@ func TestStarvationAndRefusalsAreReportedOnce(t *testing.T) {
 			types = append(types, event.Type)
 		}
 		require.Equal(t, []string{channel.EventStarving, channel.EventRecovered, channel.EventStarving, channel.EventRefused, channel.EventRefused}, types)
+	})
+}
+
+func TestFormerOwnerReportsNoStarvation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewStore().NewClient()
+		_, epoch, err := store.Commit(t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: "owner"}}})
+		require.NoError(t, err)
+		reporter := NewReporter(ReporterOptions{IsEnabled: func() bool { return true }})
+		for measuredEpoch, isReported := range map[int64]bool{epoch + 1: false, epoch: true} {
+			publisher := channel.Publisher{ID: channel.ID(measuredEpoch), Health: channel.Health{Pace: channel.PaceStarving}, OwnerKey: "owner", Epoch: measuredEpoch}
+			transactions, _ := reporter.buildTransactions([]channel.Publisher{publisher})
+			results, _, err := store.Commit(t.Context(), transactions...)
+			require.NoError(t, err)
+			require.Equal(t, isReported, results[0].Succeeded)
+		}
 	})
 }

@@ -204,5 +204,8 @@ func findDecodingStart(info *media.SegmentInfo, parts []sourcePart, firstIndex i
 			keyframe = max(keyframe, int(other))
 		}
 	}
-	return slices.IndexFunc(parts, func(part sourcePart) bool { return keyframe < part.Frames.End })
+	if index := slices.IndexFunc(parts, func(part sourcePart) bool { return keyframe < part.Frames.End }); index >= 0 {
+		return index
+	}
+	return len(parts) // The keyframe starts the next part.
 }
