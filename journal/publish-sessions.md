@@ -48,10 +48,24 @@ Until the cluster's format version is 4, no session is stored, and the latest br
 | Case | The valid input with the same bytes | Contract |
 | --- | --- | --- |
 | A complete HTTP request that its client abandoned at a paused server | FFmpeg posts a short file and closes without reading the answer. Release 0.3.1 refused both, by detecting the pause. | It starts a broadcast on an idle channel, and evicts nobody. |
-| Short files that FFmpeg posts during an owner's failover | Two publishers that start together | They follow in the order of acceptance. |
-| The unsaved end of a stream whose server is cut off for over 2 s | That server's crash, after which the successor must not wait | The end is lost, and the stream gets 410. |
+| Short files that FFmpeg posts to different servers during an owner's failover | Two publishers that start together | They follow in the order of acceptance. [On one server](bugs/files-reordered-in-a-failover.md) they keep their order. |
+| The unsaved end of a stream whose server is [cut off from etcd too](bugs/unreachable-stream-loses-its-turn.md), for over 2 s | That server's crash, after which the successor must not wait | The end is lost, and the stream gets 410. |
 
-The audit tests that the first evicts nobody, and `test/virtual` the third. The second has no test.
+The audit tests that the first evicts nobody. The first and the third have expected failures in `test/virtual/turn_test.go`. The second has no test.
+
+Either answer to the first is wrong for one of the two clients. Refusing loses a file whose sender has exited with 0. Accepting lists media that its client did send, in a request whose outcome it knows to be open.
+The time of the client's FIN would tell them apart on a direct connection, but Linux reports only the last ACK, which a keepalive also sets, and a proxy replaces both. That was not built.
+
+## A takeover that gets 412
+
+A numbered takeover with `must_continue` disconnects a live stream, and then gets 412, because that stream's last frames have moved `end_ticks`. Its retry succeeds. No other order keeps the promises; these were rejected by reasoning:
+
+| Order | Why not |
+| --- | --- |
+| Compare the timestamps before the claim too | The last frames still move the end, so the 412 stays. A low-latency incumbent also moves it every 0.5 s, so a takeover with a slower upload would never pass. |
+| Commit first, and disconnect then | The incumbent's unsaved frames, up to a segment, are lost. |
+| Accept the segment after those frames | Timestamps go back, which is what `must_continue` excludes. |
+| Shift it on the server | The publisher's later segments are stored unchanged, so the next one goes back. |
 
 ## How soon a standby takes over
 

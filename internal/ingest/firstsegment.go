@@ -19,6 +19,13 @@ var errUploadBusy error = &statusError{http.StatusServiceUnavailable, timeline.E
 // publishers. It sets the source's Epoch to the newest of the channel, and returns the owner's verdict.
 func (s *Service) checkTurn(r *http.Request, id channel.ID, u *upload) (timeline.Verdict, error) {
 	u.hadRecentData = u.source.IsTakeover && hasRecentData(r)
+	if u.startRevision > s.options.GetRevision() { // One from the future would exclude every successor.
+		revision, err := s.options.AdvanceRevision(context.WithoutCancel(r.Context()))
+		if err != nil {
+			return timeline.VerdictUnknown, err
+		}
+		u.startRevision = min(u.startRevision, revision)
+	}
 	report := timeline.Report{Channel: id, Broadcast: u.source.Broadcast, Epoch: u.startRevision, IsTakeover: u.source.IsTakeover}
 	ruling, err := s.sendReport(context.WithoutCancel(r.Context()), report)
 	switch {
@@ -37,8 +44,8 @@ func (u *upload) completeStart(r *http.Request) {
 	source := &u.source
 	// Without an epoch or a sign of its client, the request may be an abandoned one.
 	source.IsTakeover = source.IsTakeover && (u.startRevision != 0 || r.Context().Err() == nil || u.hadRecentData && hasRecentData(r))
-	if u.startRevision != 0 { // One from the future would exclude every successor.
-		source.Epoch = min(u.startRevision, max(source.Epoch, source.Object.Revision))
+	if u.startRevision != 0 {
+		source.Epoch = u.startRevision
 	} else if source.Epoch <= source.Object.Revision {
 		source.Epoch = 0 // A broadcast that has begun during the upload then causes a retry, not a refusal.
 	}

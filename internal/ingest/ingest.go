@@ -88,6 +88,8 @@ type Options struct {
 	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
 	// GetRevision, if set, returns the newest revision of the store that this server knows.
 	GetRevision func() int64
+	// AdvanceRevision, if set, returns a revision above all that were committed before the call.
+	AdvanceRevision func(context.Context) (int64, error)
 	// IsIsolated, if set, reports whether this server cannot reach any other server.
 	IsIsolated func() bool
 	// IsDraining, if set, reports whether this server is being drained.
@@ -127,6 +129,8 @@ type Service struct {
 	failures       failedAttempts
 	uploadMonitors uploadMonitors
 	openUploads    openUploads
+	lateUploads    lateUploads
+	openings       openingQueues
 	receiver       spool.Receiver
 
 	mutex         sync.Mutex
@@ -152,6 +156,9 @@ func New(options Options) (*Service, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.GetRevision == nil {
 		options.GetRevision = func() int64 { return 0 }
+	}
+	if options.AdvanceRevision == nil {
+		options.AdvanceRevision = func(context.Context) (int64, error) { return 0, nil }
 	}
 	return &Service{
 		options:        options,

@@ -66,6 +66,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	u.maxBitrate = p.channel.MaxBitrate
 	id := SegmentID{p.channel.ID, u.source.Index}
 	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges(r.Context(), id) {
+		s.reportLateUpload(p.channel.ID, &u.source)
 		return errCongested
 	}
 	s.pending.addRequests(id, 1)
@@ -91,6 +92,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	defer cancel()
 	var receipt timeline.Receipt
 	err = s.receiveUpload(w, r, p.channel.ID, func(body spool.Body) (err error) {
+		s.watchUpload(ctx, p.channel.ID, u.source)
 		if u.isChunk() {
 			receipt, err = s.saveChunk(ctx, p, &u, body.Reader)
 			return err
@@ -105,6 +107,9 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		receipt, err = s.commitUpload(ctx, r, p, &u, verdict)
 	}
 	if err != nil {
+		if getHTTPStatus(err) == http.StatusServiceUnavailable {
+			s.reportLateUpload(p.channel.ID, &u.source)
+		}
 		return err
 	}
 	status := http.StatusCreated

@@ -189,27 +189,54 @@ func (s *Service) loadOpenUpload(ctx context.Context, id channel.ID, u *upload, 
 	isNext := saved.IsOpen && len(saved.Parts) == u.firstPartIndex
 	mayBeRetry := len(saved.Parts) >= endIndex && slices.Equal(saved.Parts[u.firstPartIndex:endIndex], u.source.Parts) &&
 		(u.source.IsOpen || !saved.IsOpen && len(saved.Parts) == endIndex)
-	conflict := &timeline.IndexConflictError{Index: u.source.Index, ExpectedIndex: saved.NextIndex}
-	if !isNext && !mayBeRetry {
-		return nil, timeline.Receipt{}, fmt.Errorf("first_part is %d, and %d parts are saved: %w", u.firstPartIndex, len(saved.Parts), conflict)
+	if mayBeRetry {
+		return nil, timeline.Receipt{Sequence: saved.Sequence, IsDuplicate: true, AcceptsParts: true}, s.compareSavedParts(ctx, saved, u, data)
+	} else if !isNext {
+		return nil, timeline.Receipt{}, fmt.Errorf("first_part is %d, and %d parts are saved: %w", u.firstPartIndex, len(saved.Parts), u.newConflict(saved))
 	}
 	content, err := s.options.PartReader.ReadInput(ctx, saved.Object)
 	if err != nil {
 		return nil, timeline.Receipt{}, &statusError{http.StatusServiceUnavailable, err}
 	}
 	defer content.Release()
-	if mayBeRetry {
-		if !bytes.HasPrefix(content.Bytes()[media.SumParts(saved.Parts[:u.firstPartIndex]).Size:], data) {
-			return nil, timeline.Receipt{}, conflict
-		}
-		return nil, timeline.Receipt{Sequence: saved.Sequence, IsDuplicate: true, AcceptsParts: true}, nil
-	}
 	lastChunk, err := s.options.PartReader.ReadInput(ctx, saved.Object.GetLastChunk())
 	if err == nil {
 		defer lastChunk.Release()
 		open.chain, err = object.ResumeChain(saved.Object, content.Bytes(), lastChunk.Bytes())
 	}
 	return open, timeline.Receipt{}, err
+}
+
+func (u *upload) newConflict(saved timeline.SavedSource) error {
+	return &timeline.IndexConflictError{Index: u.source.Index, ExpectedIndex: saved.NextIndex}
+}
+
+// compareSavedParts fails unless saved has data from u.firstPartIndex on. It must have that many parts.
+func (s *Service) compareSavedParts(ctx context.Context, saved timeline.SavedSource, u *upload, data []byte) error {
+	content, err := s.options.PartReader.ReadInput(ctx, saved.Object)
+	if err != nil {
+		return &statusError{http.StatusServiceUnavailable, err}
+	}
+	defer content.Release()
+	if !bytes.HasPrefix(content.Bytes()[media.SumParts(saved.Parts[:u.firstPartIndex]).Size:], data) {
+		return u.newConflict(saved)
+	}
+	return nil
+}
+
+// verifyDuplicate follows the owner's receipt for open parts that were saved before. If more parts have followed,
+// the owner has no checksum with which to compare them.
+func (s *Service) verifyDuplicate(ctx context.Context, id channel.ID, u *upload, data []byte) error {
+	saved, err := s.options.PartReader.FindSource(ctx, id, u.source.Broadcast, u.source.Index)
+	switch count := len(u.source.Parts); {
+	case err != nil:
+		return err
+	case saved.Object.Size == u.source.Object.Size && saved.Object.Checksum == u.source.Object.Checksum:
+		return nil
+	case len(saved.Parts) < count || !slices.Equal(saved.Parts[:count], u.source.Parts):
+		return u.newConflict(saved)
+	}
+	return s.compareSavedParts(ctx, saved, u, data)
 }
 
 // saveChunk saves the parts in body, and completes u.source with the segment so far.
@@ -240,7 +267,10 @@ func (s *Service) saveChunk(ctx context.Context, p publisher, u *upload, body io
 	}
 	source.Object, source.Parts = open.chain.GetRef(), slices.Concat(open.source.Parts, source.Parts)
 	source.Discontinuity, source.BaseChecksum = open.source.Discontinuity, open.source.Object.Checksum
-	if receipt, err = s.appendSource(ctx, p, *source); err == nil && source.IsOpen {
+	if receipt, err = s.appendSource(ctx, p, *source); err == nil && source.IsOpen && receipt.IsDuplicate {
+		err = s.verifyDuplicate(ctx, id, u, data)
+	}
+	if err == nil && source.IsOpen {
 		open.source = *source
 		s.openUploads.putUpload(id, open)
 	} else if receipt.IsDuplicate || err != nil && getHTTPStatus(err) != http.StatusServiceUnavailable {

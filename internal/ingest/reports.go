@@ -46,8 +46,9 @@ func (s *Service) isDraining() bool { return s.options.IsDraining != nil && s.op
 
 // reportBatch is one call to one owner.
 type reportBatch struct {
-	sessions []*session
-	reports  []timeline.Report
+	sessions      []*session
+	reports       []timeline.Report
+	arrivedCounts []uint64
 }
 
 // sendReports makes one call to each owner, whatever the number of streams. An owner that does not answer delays no other.
@@ -60,10 +61,22 @@ func (s *Service) sendReports(ctx context.Context) {
 			if err != nil {
 				return
 			}
+			s.confirmReports(batch, rulings)
 			for index, ruling := range rulings {
 				batch.sessions[index].followVerdict(ruling.Verdict)
 			}
 		}()
+	}
+}
+
+// confirmReports follows an answer. Until then media counts as new, so that lost reports do not look like silence.
+func (s *Service) confirmReports(batch reportBatch, rulings []timeline.Ruling) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, stream := range batch.sessions {
+		if rulings[index].Verdict != timeline.VerdictUnknown {
+			stream.reportedCount = max(stream.reportedCount, batch.arrivedCounts[index])
+		}
 	}
 }
 
@@ -81,8 +94,9 @@ func (s *Service) collectReports() map[cluster.ServerID]reportBatch {
 		}
 		owner := s.options.Router.GetOwner(stream.channel.ID)
 		batch := batches[owner]
-		batches[owner] = reportBatch{append(batch.sessions, stream), append(batch.reports, stream.newReport(arrivedCount != stream.reportedCount))}
-		stream.reportedCount = arrivedCount
+		batches[owner] = reportBatch{
+			append(batch.sessions, stream), append(batch.reports, stream.newReport(arrivedCount != stream.reportedCount)), append(batch.arrivedCounts, arrivedCount),
+		}
 	}
 	return batches
 }

@@ -45,7 +45,7 @@ func (s *session) enqueueSegment(segment segmenter.Segment) error {
 	s.isBlocked.Store(true)
 	defer s.isBlocked.Store(false)
 	cutTime := time.Now()
-	if s.queueSpace.Acquire(s.saveContext, getQueueWeight(len(segment.Data))) != nil {
+	if s.queueSpace.Acquire(s.saveContext, s.getQueueWeight(len(segment.Data))) != nil {
 		return context.Cause(s.saveContext)
 	}
 	s.queue <- queuedSegment{Segment: segment, cutIndex: s.cutCount - 1, cutTime: cutTime}
@@ -53,7 +53,9 @@ func (s *session) enqueueSegment(segment segmenter.Segment) error {
 }
 
 // getQueueWeight lets one semaphore bound both the bytes and the length of the queue.
-func getQueueWeight(size int) int64 { return int64(max(size, maxQueuedBytes/queueLength)) }
+func (s *session) getQueueWeight(size int) int64 {
+	return int64(max(size, maxQueuedBytes/cap(s.queue)))
+}
 
 // saveSegments saves the queue in order until it is closed. The first failure aborts the session.
 func (s *session) saveSegments() {
@@ -80,7 +82,7 @@ func (s *session) saveNext() (isOpen bool, err error) {
 		if err := s.saveSegment(&segment); err != nil {
 			return false, err
 		}
-		s.queueSpace.Release(getQueueWeight(len(segment.Data)))
+		s.queueSpace.Release(s.getQueueWeight(len(segment.Data)))
 	case <-s.parts.hasNewest:
 	}
 	if len(s.queue) > 0 { // That segment includes the parts, or precedes them.

@@ -39,6 +39,8 @@ const (
 	// before the socket is no longer read.
 	queueLength    = 8
 	maxQueuedBytes = 2 * media.MaxSegmentSize
+	// srtQueueLength replaces queueLength for SRT, which has no flow control, and drops what is not read.
+	srtQueueLength = 64
 
 	// firstFrameTimeoutFactor lengthens IdleTimeout before the first frame. At a low frame rate, x264 delays its
 	// output by many seconds, and FFmpeg holds the audio back for 10 s of that.
@@ -46,6 +48,13 @@ const (
 
 	reasonCleanEnd = "publisher ended the broadcast"
 )
+
+func getQueueLength(protocol string) int {
+	if protocol == protocolSRT {
+		return srtQueueLength
+	}
+	return queueLength
+}
 
 // session is one continuous stream, and one broadcast. The caller's goroutine reads and cuts, one saves the
 // segments in order, and one watches the connection. The Service reports it to the channel's owner.
@@ -87,22 +96,26 @@ type session struct {
 	isStandby   atomic.Bool   // It waits for its turn, and discards its older segments.
 	isConfirmed atomic.Bool   // The client was connected after the commit of the session.
 	isReplaced  atomic.Bool   // The owner has answered timeline.VerdictYield.
-	// reportedCount is frameCount, or countArrivedPackets, at the latest periodic report. Service.mutex guards it.
+	// reportedCount is frameCount, or countArrivedPackets, at the latest periodic report that was answered. Service.mutex guards it.
 	reportedCount uint64
 }
 
 // openSession admits a stream and commits its session. The caller must accept the client after that, and call run.
 func (s *Service) openSession(ctx context.Context, p publisher, protocol string, isTakeover bool) (*session, error) {
+	deadline := time.Now().Add(handshakeTimeout / 2)
+	if !isTakeover {
+		defer s.openings.enterQueue(p.channel.ID, deadline)()
+	}
 	if err := s.admitBroadcast(ctx, p, true, -1); err != nil {
 		return nil, err
 	}
 	opened := &session{
 		publisher: p, service: s, protocol: protocol, isTakeover: isTakeover, latencyMode: s.getLatencyMode(p.channel),
 		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
-		queue:     make(chan queuedSegment, queueLength), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
+		queue:     make(chan queuedSegment, getQueueLength(protocol)), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
 	}
 	opened.logger = s.options.Logger.With("channel", p.channel.Name, "protocol", protocol, "broadcast", opened.broadcast)
-	err := opened.commitSession(ctx)
+	err := opened.commitSession(ctx, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -132,10 +145,10 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 	return opened, nil
 }
 
-// commitSession waits while the channel has too many standbys, which may be short streams that are still being saved.
-func (s *session) commitSession(ctx context.Context) (err error) {
+// commitSession waits until deadline while the channel has too many standbys, which may be short streams that are still being saved.
+func (s *session) commitSession(ctx context.Context, deadline time.Time) (err error) {
 	options := &s.service.options
-	for deadline := time.Now().Add(handshakeTimeout / 2); ; {
+	for {
 		s.epoch, err = options.Router.OpenSession(ctx, s.channel.ID, s.broadcast, s.channel.GetKeyID(), s.isTakeover, s.latencyMode)
 		if !errors.Is(err, timeline.ErrTooManyStandbys) {
 			break

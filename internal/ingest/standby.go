@@ -44,7 +44,7 @@ func (s *session) startBroadcast() error {
 	if !isOpen {
 		return nil
 	}
-	s.queueSpace.Release(getQueueWeight(len(first.Data)))
+	s.queueSpace.Release(s.getQueueWeight(len(first.Data)))
 	if err := s.service.checkLimits(len(first.Data), first.Info, s.channel.MaxBitrate); err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (s *session) discardOldSegments(buffer *standbyBuffer) error {
 			if !isOpen {
 				return errStandbyEnded
 			}
-			s.queueSpace.Release(getQueueWeight(len(segment.Data)))
+			s.queueSpace.Release(s.getQueueWeight(len(segment.Data)))
 			if err := s.service.checkLimits(len(segment.Data), segment.Info, s.channel.MaxBitrate); err != nil {
 				return err
 			}

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -125,12 +127,21 @@ func (q *queuedSegment) shiftTimestamps(totalTicks int64) {
 
 // getTimeline serves publishers of numbered segments, whose timestamps are stored unchanged.
 func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publisher) error {
-	description, err := s.describeChannel(r.Context(), p.channel.ID)
-	if err != nil {
+	var revision int64 // A new one, so that no two successive answers have the same, on any servers.
+	var description timeline.Description
+	group, ctx := errgroup.WithContext(r.Context())
+	group.Go(func() (err error) {
+		revision, err = s.options.AdvanceRevision(ctx)
+		return err
+	})
+	group.Go(func() (err error) {
+		description, err = s.describeChannel(ctx, p.channel.ID)
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	// This server's revision may lag behind the start of the broadcast that the publisher will replace.
-	w.Header().Set(httpapi.StartRevisionHeader, strconv.FormatInt(max(s.options.GetRevision(), description.NewestEpoch), 10))
+	w.Header().Set(httpapi.StartRevisionHeader, strconv.FormatInt(max(revision, description.NewestEpoch), 10))
 	var timeline struct {
 		EndTicks     *int64 `json:"end_ticks,omitempty"`
 		IsVideoOnly  bool   `json:"video_only,omitempty"`

@@ -7,5 +7,7 @@
 - **Built, and not kept.** Reading up to 16 MiB ahead when a successor arrives. Files of 360 to 410 s were then saved whole, but their successors waited for 46 to 76 s instead of 6 s.
   A live SRT successor of 6 Mbit/s lost 1 to 9 of its 19 segments meanwhile, and exited with 0 too. Saving both needs an exemption from the pacing, which protects other channels.
 - **Fix.** A stream with a backlog is live, so [it need not yield](../publish-sessions.md). Its successor waits, and keeps all its media. A publisher that cannot wait sends `takeover=true`.
-- **Cost.** SRT has no flow control, so an SRT successor still loses what exceeds its queues: 32 s of segments and 16,384 packets.
-- **Test.** `TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor`.
+- **Cost.** SRT has no flow control, so an SRT successor still loses what exceeds its queues.
+- **Partly fixed for SRT.** Its queue held 8 segments, which is 32 s. It now holds 64 within the same 64 MiB: 88 s at 6 Mbit/s, which covers the waits above.
+  No size covers every case. A predecessor that sends faster than real time may do so for hours, the successor cannot be slowed, and a stored object can be committed for only 30 s.
+- **Tests.** `TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor`, `TestSRTStreamIsReadWhileItWaitsBehindAPacedFile`, and the expected failure `TestSRTStreamIsReadHoweverLongItWaits`.

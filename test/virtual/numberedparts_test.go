@@ -136,6 +136,13 @@ func TestNumberedPartsAreValidatedAndIdempotent(t *testing.T) {
 		for range c.Servers {
 			requireStatus(409, "1?parts=PART&open=true&first_part=1", newPart(2, 101))
 		}
+		requireFirstPartIsCompared := func() {
+			for range c.Servers {
+				requireStatus(409, "1?parts=PART&open=true", newPart(1, 101))
+				requireStatus(200, "1?parts=PART&open=true", newPart(1, 100))
+			}
+		}
+		requireFirstPartIsCompared()
 		changed := newPart(1, 101) + newPart(2, 100) + newPart(3, 100)
 		require.Len(t, changed, 3*len(newPart(1, 100)))
 		requireStatus(409, fmt.Sprintf("1?parts=0.5:%d,0.5:%[1]d,0.5:%[1]d", len(changed)/3), changed)
@@ -152,6 +159,10 @@ func TestNumberedPartsAreValidatedAndIdempotent(t *testing.T) {
 			requireStatus(expected, "1?parts=PART&first_part=2", newPart(3, 100))
 		}
 		requireStatus(409, "1?parts=PART&first_part=3", newPart(4, 100))
+		requireFirstPartIsCompared()
+		for range c.Servers { // Each remembers the first part, and is not aware of the later ones.
+			requireStatus(409, "1?parts=PART&first_part=1&open=true", newPart(2, 101))
+		}
 		_, text := fetchFromAny(c, sourceDirectory+"index.m3u8")
 		matches := partPattern.FindAllStringSubmatch(text, -1)
 		require.Len(t, matches, 6)

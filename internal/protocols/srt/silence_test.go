@@ -18,6 +18,7 @@ func TestSilentCallerIsClosedAfterItsLastPacketIsRead(t *testing.T) {
 	caller.sendPackets(conn, 3)
 	received, err := io.ReadAll(conn)
 	require.ErrorContains(t, err, "sent no packet")
+	require.ErrorAs(t, err, new(ConnectionLostError))
 	require.Len(t, received, 3*4)
 }
 

@@ -1,7 +1,6 @@
 package srt
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,9 +13,14 @@ const maxUnansweredDuration = 3 * time.Second
 // maxSilentDuration is libsrt's timeout. A caller that is alive sends a packet at least every second.
 const maxSilentDuration = 5 * time.Second
 
-var errCallerSilent = fmt.Errorf("SRT caller sent no packet for %v", maxSilentDuration)
+// ConnectionLostError ends a read if the caller and this server could not reach each other.
+type ConnectionLostError string
 
-var errCallerTimeout = errors.New("SRT caller gave up, because it received nothing from this server")
+func (e ConnectionLostError) Error() string { return string(e) }
+
+var errCallerSilent = ConnectionLostError(fmt.Sprintf("SRT caller sent no packet for %v", maxSilentDuration))
+
+var errCallerTimeout = ConnectionLostError("SRT caller gave up, because it received nothing from this server")
 
 // answerTracker tells a caller's timeout from its clean end, which have the same shutdown message.
 // A caller that hears the listener answers each acknowledgement.

@@ -1,0 +1,145 @@
+package virtual
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+// numberedClient sends single requests for the channel news.
+type numberedClient struct {
+	*Cluster
+	streamKey string
+}
+
+// sendRequest returns status 0 without a response.
+func (c numberedClient) sendRequest(ctx context.Context, s *Server, method, path, startRevision string) (status int, header http.Header) {
+	var body io.Reader
+	if method == http.MethodPut {
+		body = strings.NewReader(path)
+	}
+	request, _ := http.NewRequestWithContext(ctx, method, s.URL+"/v1/ingest/news"+path, body) // The URL is valid.
+	request.Header = http.Header{"Authorization": {"Bearer " + c.streamKey}, "Content-Type": {"application/octet-stream"}, httpapi.StartRevisionHeader: {startRevision}}
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	return response.StatusCode, response.Header
+}
+
+func (c numberedClient) readStartRevision(s *Server) string {
+	status, header := c.sendRequest(c.t.Context(), s, http.MethodGet, "", "")
+	require.Equal(c.t, http.StatusOK, status)
+	return header.Get(httpapi.StartRevisionHeader)
+}
+
+func (c numberedClient) uploadSegment(s *Server, broadcast string, index int, query, startRevision string) (status int) {
+	status, _ = c.sendRequest(c.t.Context(), s, http.MethodPut, fmt.Sprintf("/%s/%d?duration=4&source=1080p60%s", broadcast, index, query), startRevision)
+	return status
+}
+
+func TestSuccessiveReadsOfTheTimelineOrderTheirBroadcasts(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+		c := numberedClient{cluster, createChannel(cluster, "news")}
+		for round := range 27 {
+			first, second, receiver := c.Servers[round%3], c.Servers[round/3%3], c.Servers[round/9]
+			earlier, later := c.readStartRevision(first), c.readStartRevision(second)
+			require.Equal(t, http.StatusCreated, c.uploadSegment(receiver, fmt.Sprint("later", round), 0, "&takeover=true", later))
+			require.Equal(t, http.StatusGone, c.uploadSegment(first, fmt.Sprint("earlier", round), 0, "&takeover=true", earlier), "revisions %s and %s", earlier, later)
+		}
+	})
+}
+
+// The segment is due after 4 s, and the disks accept it only after 7 s.
+func TestNumberedPublisherKeepsItsTurnWhileTheClusterDelaysItsSave(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+		c := numberedClient{cluster, createChannel(cluster, "news")}
+		require.Equal(t, http.StatusCreated, c.uploadSegment(c.Servers[0], "live", 0, "", ""))
+		c.tasks.Go(func() {
+			for t.Context().Err() == nil && c.uploadSegment(c.Servers[1], "standby", 0, "", "") != http.StatusCreated {
+				time.Sleep(pollInterval)
+			}
+		})
+		time.Sleep(4 * time.Second)
+		for _, s := range c.Servers {
+			time.AfterFunc(3*time.Second, FullDisk.Inject(cluster, s))
+		}
+		status := c.uploadSegment(c.Servers[0], "live", 1, "", "")
+		for ; status == http.StatusServiceUnavailable; status = c.uploadSegment(c.Servers[0], "live", 1, "", "") {
+			time.Sleep(2 * time.Second)
+		}
+		require.Equal(t, http.StatusCreated, status)
+	})
+}
+
+// One of the failing servers owns the channel.
+func TestFilesOnOneServerKeepTheirOrderThroughAFailover(t *testing.T) {
+	t.Parallel()
+	for index := range 3 {
+		t.Run(fmt.Sprint("server ", index), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				const names = "abcde"
+				streamKey, receiver := createChannel(c, "news"), c.Servers[(index+1)%3]
+				defer PowerLoss.Inject(c, c.Servers[index])()
+				var uploads []stream
+				for _, name := range []byte(names) {
+					uploads = append(uploads, testEncoder{name: name, keyframeInterval: time.Second}.startEncoder(c, receiver, "news", streamKey, time.Second))
+					time.Sleep(20 * time.Millisecond)
+				}
+				for _, upload := range uploads {
+					require.Regexp(t, "^200 ", <-upload.answer)
+				}
+				var listed []byte
+				for _, segment := range fetchListedSegments(c, receiver) {
+					listed = append(listed, segment.encoder)
+				}
+				require.Equal(t, names, string(listed))
+			})
+		})
+	}
+}
+
+func TestStreamKeepsItsUnsavedEndThroughAPartitionOfItsServer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `410 .*to match "\^200 "`, func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			streamKey := createChannel(c, "news")
+			first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+			time.Sleep(2 * time.Second)
+			time.AfterFunc(4*time.Second, PeerPartition.Inject(c, c.Servers[0]))
+			first.writer.Close()
+			sendBurst(c, c.Servers[1], "news", streamKey, 1).writer.Close()
+			require.Regexp(t, "^200 ", strings.TrimSpace(<-first.answer))
+		})
+	})
+}
+
+func TestRequestThatWasAbandonedAtAPausedServerStartsNoBroadcast(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the abandoned segment is listed", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+			c := numberedClient{cluster, createChannel(cluster, "news")}
+			c.readStartRevision(c.Servers[0]) // It leaves a connection open.
+			resume := Pause.Inject(cluster, c.Servers[0])
+			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			defer cancel()
+			c.sendRequest(ctx, c.Servers[0], http.MethodPut, "/abandoned/0?duration=4&source=1080p60", "")
+			resume()
+			time.Sleep(3 * time.Second)
+			require.NotContains(t, fetchSourcePlaylist(cluster, "news"), "#EXTINF", "the abandoned segment is listed")
+		})
+	})
+}
