@@ -24,12 +24,10 @@ func (s *Service) findViewerItem(ctx context.Context, target *channel.Channel, i
 	if err := id.UnmarshalText([]byte(idText)); err != nil {
 		return nil, fmt.Errorf("%w: recording's %w", ErrNotFound, err)
 	}
-	item, err := s.findItem(ctx, id)
+	item, err := s.findVisibleItem(ctx, target, id)
 	switch {
 	case err != nil:
 		return nil, err
-	case !isVisible(item, target):
-		return nil, newMissingItemError(id)
 	case item.NeedsToken(target):
 		return nil, origin.ErrSignedMedia
 	}

@@ -32,7 +32,10 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 	if err := s.catalog.Confirm(ctx); err != nil {
 		return backup, err
 	}
-	items := s.catalog.ListAll()
+	items, err := s.applyBans(ctx, s.catalog.ListAll())
+	if err != nil {
+		return backup, err
+	}
 	slices.SortFunc(items, func(a, b *catalog.Item) int {
 		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.FirstSequence, b.FirstSequence), cmp.Compare(a.ID, b.ID))
 	})
@@ -40,7 +43,6 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 	for _, item := range items {
 		isDeleted, isChecked := isChannelDeleted[item.Channel]
 		if _, exists := s.options.Registry.GetChannel(item.Channel); !isChecked && !exists && item.DeletedAt == 0 {
-			var err error
 			if isDeleted, err = s.options.Registry.IsDeleted(ctx, item.Channel); err != nil {
 				return Backup{}, err
 			}

@@ -76,16 +76,29 @@ func (s *Service) CreateClip(ctx context.Context, target channel.Channel, reques
 	}
 	item := catalog.Item{ID: recording.ID(max(1, rand.Uint64())), Kind: catalog.KindClip, ChannelName: target.Name, Channel: target.ID, Parent: parentID}
 	item.InheritAccess(selected.describeSource(), &target)
-	if err := s.saveSelection(ctx, &item, &selected); err != nil {
+	// A deletion of the parent or a ban finds the clip once the catalog has it. An earlier one shows here.
+	validate := func() error { return s.validateClipOrigin(ctx, &target, parentID) }
+	if err := s.saveSelection(ctx, &item, &selected, validate); err != nil {
 		return Summary{}, err
-	}
-	// A deletion of the parent or a ban has missed this clip if it came between the selection and the item.
-	if parent := s.catalog.FindItem(parentID); parent != nil && parent.DeletedAt != 0 {
-		return Summary{}, errors.Join(newMissingItemError(parentID), s.markDeleted(ctx, item.ID))
-	} else if current, _ := s.options.Registry.GetChannel(target.ID); current.Disabled || current.BanEndRevision != target.BanEndRevision {
-		return Summary{}, errors.Join(newBannedError(target.Name), s.markDeleted(ctx, item.ID))
+	} else if err := validate(); errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
+		return Summary{}, errors.Join(err, s.markDeleted(ctx, item.ID))
 	}
 	return summarizeItem(&item), nil
+}
+
+// validateClipOrigin fails if the channel was banned since target was read, or the recording parentID deleted.
+func (s *Service) validateClipOrigin(ctx context.Context, target *channel.Channel, parentID recording.ID) error {
+	if _, err := s.options.Registry.IsDeleted(ctx, target.ID); err != nil {
+		return err
+	} else if current, _ := s.options.Registry.GetChannel(target.ID); current.Disabled || current.BanEndRevision != target.BanEndRevision {
+		return newBannedError(target.Name)
+	}
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return err
+	} else if parent := s.catalog.FindItem(parentID); parent != nil && parent.DeletedAt != 0 {
+		return newMissingItemError(parentID)
+	}
+	return nil
 }
 
 func newBannedError(name string) error {
@@ -102,7 +115,7 @@ func (s *Service) selectLiveWindow(ctx context.Context, target *channel.Channel)
 	if !reply.IsOffline {
 		window := reply.Recents[len(reply.Recents)-1].Window
 		selected = s.selectRecentSegments(target.ID, reply, func(segment *recording.Segment) bool {
-			return segment.Window == window && segment.Revision >= target.BanEndRevision
+			return segment.Window == window && int64(window) >= target.BanEndRevision
 		})
 	}
 	if len(selected.Entries) == 0 {
@@ -110,15 +123,33 @@ func (s *Service) selectLiveWindow(ctx context.Context, target *channel.Channel)
 	}
 	if err := s.catalog.Confirm(ctx); err != nil {
 		return selected, 0, err
-	} else if parent := s.catalog.FindItem(reply.Recording.ID); parent != nil && parent.DeletedAt != 0 {
-		return selected, 0, nil
 	}
-	return selected, reply.Recording.ID, nil
+	parentID := reply.Recording.ID
+	if parentID == 0 {
+		parentID, err = s.findEndedRecording(ctx, target.ID, &reply.Recents[len(reply.Recents)-1])
+	}
+	if parent := s.catalog.FindItem(parentID); parent != nil && parent.DeletedAt != 0 {
+		parentID = 0
+	}
+	return selected, parentID, err
+}
+
+// findEndedRecording returns the recording that ends with a channel's newest segment, or 0.
+func (s *Service) findEndedRecording(ctx context.Context, id channel.ID, newest *recording.Segment) (recording.ID, error) {
+	items := s.catalog.ListItems(id, catalog.KindRecording, nil, 1, func(*catalog.Item) bool { return true })
+	if len(items) == 0 || items[0].Window != newest.Window || !items[0].IsListed() {
+		return 0, nil
+	}
+	x, err := s.readIndex(ctx, items[0])
+	if err != nil || max(x.EndSequence, x.GetNextSequence()) <= newest.Sequence {
+		return 0, err
+	}
+	return items[0].ID, nil
 }
 
 func (s *Service) selectRecording(ctx context.Context, target *channel.Channel, id recording.ID) (selected selection, err error) {
-	parent, err := s.findItem(ctx, id)
-	if errors.Is(err, ErrNotFound) || err == nil && (parent.Kind != catalog.KindRecording || !isVisible(parent, target)) {
+	parent, err := s.findVisibleItem(ctx, target, id)
+	if errors.Is(err, ErrNotFound) || err == nil && parent.Kind != catalog.KindRecording {
 		return selected, fmt.Errorf("%w: channel %q has no recording %s", ErrNotFound, target.Name, id)
 	} else if err != nil {
 		return selected, err

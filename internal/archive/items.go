@@ -69,7 +69,9 @@ func (s *Service) describeItem(ctx context.Context, item *catalog.Item) Summary 
 	defer cancel()
 	x, err := s.readIndex(ctx, item)
 	if err == nil && x.item.State == catalog.StateReady {
-		return summarizeItem(x.item)
+		ready := summarizeItem(x.item)
+		ready.Withdrawn = ready.Withdrawn || item.IsWithdrawn
+		return ready
 	}
 	summary := summarizeItem(item)
 	if summary.State = "recording"; err == nil {
@@ -91,7 +93,11 @@ func (s *Service) ListItems(ctx context.Context, id channel.ID, kind catalog.Kin
 	if err := s.catalog.Confirm(ctx); err != nil {
 		return nil, "", err
 	}
-	items := s.catalog.ListItems(id, kind, cursor, limit+1, (*catalog.Item).IsListed)
+	_, channelExists := s.options.Registry.GetChannel(id)
+	items, err := s.applyBans(ctx, s.catalog.ListItems(id, kind, cursor, limit+1, func(item *catalog.Item) bool { return isListedForAdmins(item, !channelExists) }))
+	if err != nil {
+		return nil, "", err
+	}
 	if len(items) > limit {
 		items = items[:limit]
 		last := items[limit-1].GetCursor()
@@ -104,17 +110,27 @@ func (s *Service) ListItems(ctx context.Context, id channel.ID, kind catalog.Kin
 	return summaries, next, nil
 }
 
-// findAdminItem returns a listed item of a channel that exists, banned or not.
+// isListedForAdmins keeps the evidence of a deleted channel until its purge. Otherwise an offender could remove it by closing the account.
+func isListedForAdmins(item *catalog.Item, isChannelDeleted bool) bool {
+	if isChannelDeleted {
+		return item.Kind == catalog.KindEvidence && item.State == catalog.StateReady && len(item.Pages) > 0 && !item.IsDeletedByRequest
+	}
+	return item.IsListed()
+}
+
+// findAdminItem returns an item, banned or not.
 func (s *Service) findAdminItem(ctx context.Context, idText string) (*catalog.Item, error) {
 	var id recording.ID
 	if err := id.UnmarshalText([]byte(idText)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
-	}
-	item, err := s.findItem(ctx, id)
-	if err != nil {
+	} else if err := s.catalog.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	if isDeleted, err := s.options.Registry.IsDeleted(ctx, item.Channel); err != nil || isDeleted {
+	item := s.catalog.FindItem(id)
+	if item == nil {
+		return nil, newMissingItemError(id)
+	}
+	if isDeleted, err := s.options.Registry.IsDeleted(ctx, item.Channel); err != nil || !isListedForAdmins(item, isDeleted) {
 		return nil, cmp.Or(err, newMissingItemError(id))
 	}
 	return item, nil
@@ -126,7 +142,11 @@ func (s *Service) GetItem(ctx context.Context, id string) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	return s.describeItem(ctx, item), nil
+	items, err := s.applyBans(ctx, []*catalog.Item{item})
+	if err != nil {
+		return Summary{}, err
+	}
+	return s.describeItem(ctx, items[0]), nil
 }
 
 // DeleteItem hides an item of any kind, and the clips that were cut from it. It succeeds again until the item is purged.
@@ -141,6 +161,20 @@ func (s *Service) DeleteItem(ctx context.Context, idText string) error {
 	item := s.catalog.FindItem(id)
 	if item == nil {
 		return newMissingItemError(id)
+	}
+	var err error
+	switch {
+	case item.Kind == catalog.KindRecording && item.State == catalog.StateWriting: // It ends first, so it takes no segment that follows the response.
+		err = s.options.Owners.CutRecording(ctx, item.Channel, id)
+	case item.Kind == catalog.KindEvidence && s.options.Format.GetVersion() >= recording.HistoryVersion:
+		now := s.readClock(ctx).latest
+		err = s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) (isChanged bool) {
+			isChanged, item.IsDeletedByRequest, item.DeletedAt = !item.IsDeletedByRequest, true, cmp.Or(item.DeletedAt, now)
+			return isChanged
+		}), id)
+	}
+	if err != nil {
+		return err
 	}
 	// The clips are listed afterward, so one that is being cut either is among them or sees the deletion.
 	if err := cmp.Or(s.markDeleted(ctx, id), s.catalog.Confirm(ctx)); err != nil {
@@ -165,7 +199,7 @@ func (s *Service) OpenMP4(ctx context.Context, id string) (origin.ArchivedFile, 
 	if err != nil {
 		return origin.ArchivedFile{}, err
 	}
-	return s.openStoredFile(ctx, item.GetDirectory()+"/"+mp4FileName, "video/mp4")
+	return s.openStoredFile(ctx, formatMP4Key(item), "video/mp4")
 }
 
 // OpenSource returns the size of an item's source segments, and a function that writes them in order.

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -22,13 +23,6 @@ const segmentType = "video/mp2t"
 
 func formatURL(item *catalog.Item, fileName string) string {
 	return hls.FormatRecordingURL(item.ChannelName, item.ID.String(), fileName)
-}
-
-// isVisible reports whether viewers of target, which is not banned now, may have an item.
-func isVisible(item *catalog.Item, target *channel.Channel) bool {
-	// The owner may not have marked the item yet if the ban was short.
-	isWithdrawn := item.IsWithdrawn || item.State == catalog.StateWriting && int64(item.Window) < target.BanEndRevision
-	return item.Channel == target.ID && item.Kind != catalog.KindEvidence && item.IsListed() && !isWithdrawn
 }
 
 // OpenFile implements origin.Archive.
@@ -51,7 +45,7 @@ func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, p
 	window, view, isPlaylist := hls.ParseFileName(name)
 	switch {
 	case path == mp4FileName && item.HasMP4:
-		return s.openStoredFile(ctx, item.GetDirectory()+"/"+mp4FileName, "video/mp4")
+		return s.openStoredFile(ctx, formatMP4Key(item), "video/mp4")
 	case directory == hls.SegmentDirectory:
 		return s.openSegment(ctx, item, name)
 	case path != hls.MultivariantFileName && (!isPlaylist || window != 0 || view > timeline.ViewFilled):
@@ -92,17 +86,14 @@ func (s *Service) openRewindPlaylist(ctx context.Context, target *channel.Channe
 		return file, errNotRecorded
 	}
 	reply, err := s.options.Owners.ReadRecordings(ctx, recording.Query{Channel: target.ID})
-	if err == nil {
-		err = s.catalog.Confirm(ctx)
-	}
 	if err != nil {
 		return file, err
 	}
 	state := &reply.Recording
-	if item := s.catalog.FindItem(state.ID); item == nil || !isVisible(item, target) {
+	if _, err = s.findViewerItem(ctx, target, state.ID.String()); errors.Is(err, ErrNotFound) {
 		return file, errNotRecorded
-	} else if item.NeedsToken(target) {
-		return file, origin.ErrSignedMedia
+	} else if err != nil {
+		return file, err
 	}
 	playlist := recording.Playlist{Date: state.Date, Variants: state.Variants}
 	return origin.ArchivedFile{Playlist: playlist.RenderMultivariant(hls.RecordingPrefix+state.ID.String()+"/", omitsAudio)}, nil

@@ -27,25 +27,27 @@ type recorderKey struct {
 	epoch int64
 }
 
-// followShards gives each recording of the owned shards a recorder, and saves the evidence of their bans.
+// followShards gives each recording and evidence of the owned shards a recorder.
 func (s *Service) followShards(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	recorders, runningEvidenceIDs := map[recorderKey]*recorder{}, new(sync.Map)
+	queues := uploadQueues{recordings: newUploadQueue(s.options.MaxUploadBytes), evidence: newUploadQueue(s.options.MaxUploadBytes)}
+	group.Go(func() { queues.recordings.runUploads(ctx) })
+	group.Go(func() { queues.evidence.runUploads(ctx) })
+	recorders := map[recorderKey]*recorder{}
 	monotonic.Repeat(ctx, pollInterval, func() {
-		current := make(map[recorderKey]*recorder, len(recorders))
-		for _, work := range s.options.Shards.ListArchiveWork(s.options.IsExpired) {
-			if work.IsBanned {
-				s.startEvidence(ctx, &group, runningEvidenceIDs, work)
-			}
+		current, recordingCount := make(map[recorderKey]*recorder, len(recorders)), int64(0)
+		for _, work := range s.options.Shards.ListArchiveWork(ctx, s.options.GetLiveRetention(), s.options.IsExpired) {
 			for _, state := range work.Recordings {
 				key := recorderKey{state.ID, work.Epoch}
 				r := recorders[key]
 				if r == nil {
-					r = newRecorder(ctx, s, &group, work, state)
+					r = newRecorder(ctx, s, &group, queues, work, state)
 				}
-				current[key] = r
-				r.startDueSteps(state, work.IsBanned && work.BannedWindow == state.Window)
+				if current[key] = r; !state.IsEvidence {
+					recordingCount++
+				}
+				r.startDueSteps(state)
 			}
 		}
 		for key, r := range recorders {
@@ -54,21 +56,23 @@ func (s *Service) followShards(ctx context.Context) {
 			}
 		}
 		recorders = current
-		s.recordingCount.Store(int64(len(recorders)))
+		s.recordingCount.Store(recordingCount)
 	})
 }
 
-// recorder uploads one recording. Only followShards calls startDueSteps, which never waits.
+// recorder uploads one recording, or the evidence of one ban. Only followShards calls startDueSteps, which never waits.
 type recorder struct {
 	*Service
 	ctx    context.Context
 	cancel func()
 	group  *sync.WaitGroup
+	queue  *uploadQueue
 	epoch  int64
 	item   catalog.Item
 	// inheritedSequence follows the segments that an earlier owner may have uploaded.
 	inheritedSequence int64
 	uploads           map[int64]*upload // By sequence number.
+	pendingSequence   int64             // As of the previous startDueSteps.
 	mayUpload         bool              // Set once startDueSteps has seen isCreated.
 	storedSequence    int64             // That of the newest ChangeStored.
 
@@ -76,6 +80,10 @@ type recorder struct {
 	isBusy    atomic.Bool
 	isCreated bool // The catalog has the item.
 	isReady   bool
+	// areBansMarked is set once the catalog has the items of the evidence's ban as withdrawn.
+	areBansMarked bool
+	isPageRefused bool // The last attempt to store a page has failed.
+	pageCopies    pageCopies
 	// page is the newest one that this recorder has seen committed, and submitted the one that may follow it.
 	page, submitted ownPage
 }
@@ -90,12 +98,18 @@ func (p *ownPage) isLastOf(state *recording.Recording) bool {
 	return len(state.Pages) > 0 && state.Pages[len(state.Pages)-1] == p.ref && p.firstSequence+int64(p.ref.Count) == state.GetPendingSequence()
 }
 
-func newRecorder(ctx context.Context, s *Service, group *sync.WaitGroup, work shard.ArchiveWork, state recording.Recording) *recorder {
-	r := &recorder{Service: s, group: group, epoch: work.Epoch, inheritedSequence: state.GetNextSequence(), uploads: map[int64]*upload{}}
+func newRecorder(ctx context.Context, s *Service, group *sync.WaitGroup, queues uploadQueues, work shard.ArchiveWork, state recording.Recording) *recorder {
+	r := &recorder{
+		Service: s, group: group, queue: queues.recordings, epoch: work.Epoch,
+		inheritedSequence: state.GetNextSequence(), pendingSequence: state.GetPendingSequence(), uploads: map[int64]*upload{},
+	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.item = catalog.Item{
 		ID: state.ID, Kind: catalog.KindRecording, ChannelName: work.ChannelName, Channel: work.Channel,
 		Order: int64(state.Window), Window: state.Window, FirstSequence: state.FirstSequence, Date: state.Date,
+	}
+	if state.IsEvidence {
+		r.item.Kind, r.queue = catalog.KindEvidence, queues.evidence
 	}
 	r.startStep(r.createItem)
 	return r
@@ -114,7 +128,7 @@ func (r *recorder) startStep(step func() error) {
 }
 
 // startDueSteps starts what the committed state calls for.
-func (r *recorder) startDueSteps(state recording.Recording, isBanned bool) {
+func (r *recorder) startDueSteps(state recording.Recording) {
 	isIdle := !r.isBusy.Load()
 	if isIdle && !r.isCreated {
 		r.startStep(r.createItem)
@@ -123,34 +137,24 @@ func (r *recorder) startDueSteps(state recording.Recording, isBanned bool) {
 	if r.mayUpload = r.mayUpload || isIdle; !r.mayUpload {
 		return
 	}
-	pendingSequence := state.GetPendingSequence()
-	for sequence := range r.uploads {
-		if sequence < pendingSequence {
-			delete(r.uploads, sequence)
-		}
-	}
-	for _, segment := range state.Pending {
-		if r.uploads[segment.Sequence] == nil {
-			u := new(upload)
-			r.uploads[segment.Sequence] = u
-			if segment.Sequence < state.StoredSequence {
-				u.finish(segment.Entry)
-			} else {
-				r.group.Go(func() { r.uploadSegment(&segment, u) })
-			}
-		}
-	}
+	r.queueUploads(&state)
 	r.submitStoredSequence(&state)
 	switch item := r.catalog.FindItem(state.ID); {
 	case !isIdle:
-	case item != nil && item.DeletedAt != 0 && state.EndSequence == 0:
+	case item != nil && item.DeletedAt != 0 && state.EndSequence == 0: // DeleteItem cuts it only from recording.HistoryVersion on.
 		r.submitChange(recording.Change{Kind: recording.ChangeCut})
-	case r.isReady:
-		r.submitChange(recording.Change{Kind: recording.ChangeFinish, IsAnnounced: item != nil && item.IsListed() && !item.IsWithdrawn})
+	case state.IsEvidence && !r.areBansMarked:
+		r.startStep(func() error { return r.markBannedItems(state.Ban) })
+	case r.isReady && state.IsIndexed():
+		isAnnounced := !state.IsEvidence && state.Ban.End == 0 && item != nil && item.IsListed() && !item.IsWithdrawn
+		r.submitChange(recording.Change{Kind: recording.ChangeFinish, IsAnnounced: isAnnounced})
 	case state.IsIndexed():
-		r.startStep(func() error { return r.markReady(state, isBanned) })
+		r.startStep(func() error { return r.markReady(state) })
+	case r.isPageRefused && r.submitLostSequence(&state):
 	default:
-		r.advancePage(state)
+		if r.advancePage(state); !r.isBusy.Load() && r.needsPageCopies(&state) {
+			r.startStep(func() error { return r.updatePageCopies(state.Pages) })
+		}
 	}
 }
 
@@ -172,6 +176,22 @@ func (r *recorder) submitStoredSequence(state *recording.Recording) {
 		r.storedSequence = sequence
 		r.submitChange(recording.Change{Kind: recording.ChangeStored, Sequence: sequence})
 	}
+}
+
+// submitLostSequence removes the oldest pending segments from the log if they are lost, which needs no page.
+// Otherwise a shard's state would grow for as long as the archive fails.
+func (r *recorder) submitLostSequence(state *recording.Recording) (isSubmitted bool) {
+	var sequence int64
+	for _, segment := range state.Pending {
+		if u := r.uploads[segment.Sequence]; !u.isDone.Load() || !u.entry.IsLost() {
+			break
+		}
+		sequence = segment.Sequence + 1
+	}
+	if isSubmitted = sequence > 0 && r.options.Format.GetVersion() >= recording.HistoryVersion; isSubmitted {
+		r.submitChange(recording.Change{Kind: recording.ChangeLost, Sequence: sequence})
+	}
+	return isSubmitted
 }
 
 func (r *recorder) createItem() (err error) {
@@ -203,7 +223,7 @@ func (r *recorder) advancePage(state recording.Recording) {
 	isLast := state.IsComplete() && doneCount == len(state.Pending)
 	// Inherited segments have waited for an unknown time, and owners that change often must not postpone their page for ever.
 	oldest := state.Pending[0].Sequence
-	isOverdue := oldest < r.inheritedSequence || monotonic.Now()-r.uploads[oldest].doneAt >= checkpointInterval
+	isOverdue := oldest < r.inheritedSequence && !state.IsEvidence || monotonic.Now()-r.uploads[oldest].doneAt >= checkpointInterval
 	if !isLast && !isOverdue && state.EstimatePendingSize() < recording.MaxPendingSize/4 {
 		return
 	}
@@ -212,29 +232,41 @@ func (r *recorder) advancePage(state recording.Recording) {
 		page.entries = append(page.entries, r.uploads[segment.Sequence].entry)
 	}
 	r.startStep(func() (err error) {
-		if page.ref, err = r.putPage(r.ctx, &r.item, &recording.Page{Variants: state.Variants, Entries: page.entries}); err == nil {
+		content := &recording.Page{Variants: state.Variants, Entries: page.entries}
+		page.ref, err = r.putPage(r.ctx, &r.item, content)
+		if r.isPageRefused = err != nil; err == nil {
 			r.submitted = page
+			r.pageCopies.addPage(page.ref, content, state.Pages)
 			r.submitChange(recording.Change{Kind: recording.ChangePage, Sequence: page.firstSequence, Page: page.ref})
 		}
 		return err
 	})
 }
 
-// markReady writes only what the log has committed, so a deposed owner would write the same.
-func (r *recorder) markReady(state recording.Recording, isBanned bool) error {
+// markReady writes only what follows from the log, so a deposed owner would write the same.
+func (r *recorder) markReady(state recording.Recording) (err error) {
+	ready := r.item
+	ready.Pages = state.Pages
+	if state.IsEvidence {
+		if err := r.saveEvidenceMP4(r.ctx, &ready); err != nil {
+			return err
+		}
+	}
 	now := r.readClock(r.ctx).latest
-	err := r.catalog.EditItems(r.ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
+	err = r.catalog.EditItems(r.ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
 		if item.State != catalog.StateWriting {
 			return false
 		}
-		item.State, item.Pages, item.WrittenAt, item.IsWithdrawn = catalog.StateReady, state.Pages, now, item.IsWithdrawn || isBanned
+		item.State, item.Pages, item.FirstSequence, item.Date, item.WrittenAt = catalog.StateReady, ready.Pages, ready.FirstSequence, ready.Date, now
+		item.HasMP4, item.MP4Checksum = ready.HasMP4, ready.MP4Checksum
+		item.IsWithdrawn = item.IsWithdrawn || !state.IsEvidence && state.Ban.End != 0
 		return true
 	}), state.ID)
 	if err == nil {
 		err = r.catalog.Confirm(r.ctx)
 	}
 	if r.isReady = err == nil; r.isReady {
-		r.metrics.completed[catalog.KindRecording].Inc()
+		r.metrics.completed[r.item.Kind].Inc()
 	}
 	return err
 }

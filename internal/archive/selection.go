@@ -30,7 +30,8 @@ type selection struct {
 func (s *selection) keepRange(start, end time.Duration) {
 	first, count, firstOffset, offset := 0, 0, time.Duration(0), time.Duration(0)
 	for ; count < len(s.Entries) && offset < end; count++ {
-		if offset <= start && !s.Entries[count].NeedsPreroll {
+		// A segment that starts at a recovery point has right pictures only from its end on.
+		if entry := &s.Entries[count]; !entry.NeedsPreroll && offset <= start && (!entry.IsDependent || offset+entry.Duration <= start) {
 			first, firstOffset = count, offset
 		}
 		offset += s.Entries[count].Duration
@@ -63,8 +64,8 @@ func (s *Service) selectRecentSegments(id channel.ID, reply recording.Reply, isS
 	return selected
 }
 
-// saveSelection stores the files of a selection, and makes item ready with them.
-func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selected *selection) error {
+// saveSelection stores the files of a selection, and makes the clip item ready with them. validate runs once the catalog has that, still hidden.
+func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selected *selection, validate func() error) error {
 	_, size := selected.sumEntries()
 	queueCtx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
@@ -77,9 +78,11 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 	item.WrittenAt = s.readClock(ctx).latest
 	if err := s.catalog.CreateItem(ctx, *item); err != nil {
 		return err
+	} else if err := validate(); err != nil {
+		return err
 	}
 	var err error
-	if item.HasMP4, err = s.copyFiles(ctx, item, selected, size <= s.options.MaxClipBytes); err != nil {
+	if item.HasMP4, err = s.copyFiles(ctx, item, selected); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(selected.Entries, func(e recording.Entry) bool { return !e.IsLost() }) {
@@ -103,7 +106,7 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 }
 
 // copyFiles copies the selected files, and removes from the entries those that have expired meanwhile.
-func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *selection, needsMP4 bool) (hasMP4 bool, err error) {
+func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *selection) (hasMP4 bool, err error) {
 	entries, mode := slices.Clone(selected.Entries), selectPutMode(item, spool.ClassMedia)
 	streams, isMissing := make([]mp4.Segment, len(entries)), make([][]bool, len(entries))
 	group, ctx := errgroup.WithContext(ctx)
@@ -116,7 +119,7 @@ func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *s
 			defer content.Release()
 		}
 		if track == 0 {
-			if err == nil && needsMP4 && !entries[position].IsOpaque {
+			if err == nil && !entries[position].IsOpaque {
 				streams[position].Stream, _ = mpegts.Demux(content.Bytes()) // Ingest has validated it.
 			}
 			sources.Done()
@@ -136,15 +139,11 @@ func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *s
 	}
 	group.Go(func() error {
 		sources.Wait()
-		for position := 1; position < len(entries); position++ {
-			streams[position].Discontinuity = entries[position].Discontinuity || streams[position-1].Video == nil
-		}
-		file, err := mp4.Join(streams)
-		if hasMP4 = err == nil; !hasMP4 {
-			s.options.Logger.Debug("clip has no MP4 file", "id", item.ID.String(), "error", err)
+		file := s.buildMP4(item, entries, streams)
+		if hasMP4 = file != nil; !hasMP4 {
 			return nil
 		}
-		return s.storage.putFile(ctx, item.GetDirectory()+"/"+mp4FileName, file, mode)
+		return s.storage.putFile(ctx, formatMP4Key(item), file, mode)
 	})
 	for position := range entries {
 		for track := 1; track < len(entries[position].Tracks); track++ {
@@ -162,4 +161,17 @@ func (s *Service) copyFiles(ctx context.Context, item *catalog.Item, selected *s
 		}
 	}
 	return hasMP4, err
+}
+
+// buildMP4 takes a stream for each of entries. It returns nil if they give no file.
+func (s *Service) buildMP4(item *catalog.Item, entries []recording.Entry, streams []mp4.Segment) []byte {
+	for position := 1; position < len(entries); position++ {
+		streams[position].Discontinuity = entries[position].Discontinuity || streams[position-1].Video == nil
+	}
+	file, err := mp4.Join(streams)
+	if err != nil {
+		s.options.Logger.Debug("item has no MP4 file", "id", item.ID.String(), "error", err)
+		return nil
+	}
+	return file
 }

@@ -47,13 +47,14 @@ var (
 
 // Shards gives access to the recordings of the owned shards.
 type Shards interface {
-	ListArchiveWork(isExpired func(object.Key) bool) []shard.ArchiveWork
+	ListArchiveWork(ctx context.Context, retention time.Duration, isExpired func(object.Key) bool) []shard.ArchiveWork
 	SubmitRecordingChange(id channel.ID, epoch int64, change recording.Change)
 }
 
 // Owners asks the owner of any channel.
 type Owners interface {
 	ReadRecordings(ctx context.Context, query recording.Query) (recording.Reply, error)
+	CutRecording(ctx context.Context, id channel.ID, recordingID recording.ID) error
 }
 
 // LiveStore reads the segments of live playlists.
@@ -77,7 +78,9 @@ type Options struct {
 	Spool     *spool.Spool
 	// GetRetention returns how long an item is kept after it became ready, or 0 for ever.
 	GetRetention func() time.Duration
-	// MaxUploadBytes bounds the sources of the segments that are being uploaded. MaxClipBytes bounds
+	// GetLiveRetention returns the setting retention, which is how far back a ban reaches.
+	GetLiveRetention func() time.Duration
+	// MaxUploadBytes bounds the sources of the segments that are being uploaded, for recordings and again for evidence. MaxClipBytes bounds
 	// those of the clips that are being cut, and so of one clip.
 	MaxUploadBytes, MaxClipBytes int64
 
@@ -98,14 +101,15 @@ type Options struct {
 
 // Service is one server's part of the archive.
 type Service struct {
-	options     Options
-	catalog     *catalog.Catalog
-	storage     *storage
-	metrics     *metrics
-	pages       *lru.Cache[uint64, *recording.Page] // By checksum.
-	uploadBytes *semaphore.Weighted
-	clipBytes   *semaphore.Weighted
-	audioSlots  *semaphore.Weighted
+	options      Options
+	catalog      *catalog.Catalog
+	storage      *storage
+	metrics      *metrics
+	pages        *lru.Cache[uint64, *recording.Page] // By checksum.
+	bans         *lru.Cache[banKey, []recording.WindowRange]
+	evidenceSlot *semaphore.Weighted
+	clipBytes    *semaphore.Weighted
+	audioSlots   *semaphore.Weighted
 
 	recordingCount atomic.Int64
 	emptiedIDs     sync.Map // Of the purging items whose files this process has deleted from the bucket.
@@ -118,10 +122,11 @@ func New(options Options) (*Service, error) {
 	}
 	s := &Service{
 		options: options, catalog: catalog.New(options.Store, options.Format, options.Logger),
-		uploadBytes: semaphore.NewWeighted(options.MaxUploadBytes), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
+		evidenceSlot: semaphore.NewWeighted(1), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
 		audioSlots: semaphore.NewWeighted(audioSlotCount),
 	}
 	s.pages, _ = lru.New[uint64, *recording.Page](cachedPageCount) // It fails only for a size below 1.
+	s.bans, _ = lru.New[banKey, []recording.WindowRange](cachedBanCount)
 	s.metrics = newMetrics(s)
 	s.storage = newStorage(options, s.catalog, s.metrics)
 	return s, nil

@@ -26,7 +26,7 @@ func (s *Service) admitBroadcast(ctx context.Context, p publisher, isStream bool
 	return nil
 }
 
-// reauthenticate checks that the publisher's stream key still belongs to the same enabled channel.
+// reauthenticate checks that the publisher's stream key still belongs to the same channel, which has been enabled ever since.
 func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
 	current, err := s.options.Registry.FindChannel(ctx, p.channel.Name)
 	switch {
@@ -36,6 +36,8 @@ func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
 		return fmt.Errorf("stream key was changed: %w", channel.ErrInvalidKey)
 	case current.ID != p.channel.ID:
 		return fmt.Errorf("channel was created again: %w", channel.ErrGone)
+	case current.BanEndRevision > p.channel.BanEndRevision:
+		return fmt.Errorf("channel was banned since the publisher connected: %w", channel.ErrGone)
 	}
 	return nil
 }

@@ -22,7 +22,8 @@ const (
 
 func (s *server) buildArchive() (err error) {
 	options := archive.Options{
-		GetRetention: func() time.Duration { return time.Duration(s.getSettings().Archive.RetentionDays) * day },
+		GetRetention:     func() time.Duration { return time.Duration(s.getSettings().Archive.RetentionDays) * day },
+		GetLiveRetention: func() time.Duration { return s.getSettings().Retention },
 		// An MP4 file is built from a copy of the source, so clips take at most half of the heap.
 		MaxUploadBytes: s.capacity.bufferBytes / 8, MaxClipBytes: min(maxClipBytes, s.capacity.heapBytes/4),
 		IsSaturated: func() bool { return s.getBottleneck() != "" },

@@ -221,7 +221,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.shards.Run)
 	s.runTask(s.archive.Run)
 	s.runTask(func(ctx context.Context) {
-		s.shards.PublishFloors(ctx, func() time.Duration { return s.getSettings().Retention }, s.replica.SetFloors)
+		s.shards.PublishFloors(ctx, func() time.Duration { return s.getSettings().Retention + archive.CopyTime }, s.replica.SetFloors)
 	})
 	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.sampleStatus) })
 	s.runTask(s.deleteExpiredOutcomes)

@@ -48,6 +48,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 			go func() { earlyLogs[position] <- m.readLog(claim, index) }()
 		}
 	}
+	readHeads.Conditions = append(readHeads.Conditions, kv.Condition{Key: kv.LatestRecoveryKey, Revision: impossibleRevision})
 	results, revision, err := m.options.Store.Commit(ctx, append(transactions, readHeads)...)
 	if err != nil {
 		return err
@@ -68,6 +69,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 				isFailover, head := earlyLogs[position] != nil, results[len(results)-1].Actual[position]
 				s, err := m.readShard(ctx, index, owner.Revision, head, earlyLogs[position])
 				if s != nil {
+					s.recoveryRevision = results[len(results)-1].Actual[len(indexes)].Revision
 					m.serveShard(s, owners[index].server, isFailover)
 				}
 				m.recordOutcome(index, err)

@@ -93,6 +93,8 @@ type Options struct {
 	Admission  *admission.Controller // If nil, every broadcast is admitted.
 	// GetLadder returns a named ladder from the registry's mirror, or nil. It is called only for a channel that names one.
 	GetLadder func(name string) *media.NamedLadder
+	// IsDeletedDuringBan, if set, reads the registry's mirror.
+	IsDeletedDuringBan func(name string, id channel.ID) bool
 	// OnRecord, if set, receives each record that this server has committed. It must not block.
 	OnRecord func(record *timeline.Record, confirmedAt time.Duration)
 	// Abort ends the process if the commits are deadlocked. The default prints all stacks.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -12,38 +13,75 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-// ArchiveWork is the committed state of an owned channel that has unfinished recordings, or recent segments that precede a ban.
+const (
+	// minHistoryAge is how far a channel's history reaches with a shorter retention. Listing and RemovalGrace keep objects for longer.
+	minHistoryAge = time.Minute
+	// maxBanBytes bounds the evidence that one commit of a shard starts. Further bans wait for the next ListArchiveWork.
+	maxBanBytes = 2 << 20
+)
+
+// ArchiveWork is the committed state of an owned channel that has unfinished recordings or evidence.
 type ArchiveWork struct {
 	Channel     channel.ID
 	ChannelName string
 	Epoch       int64
 	Recordings  []recording.Recording
-	// IsBanned and BannedWindow are the results of recording.Log.FindBannedWindow.
-	IsBanned     bool
-	BannedWindow timeline.WindowID
 }
 
-// ListArchiveWork also frees the recent segments that have expired.
-func (m *Manager) ListArchiveWork(isExpired func(object.Key) bool) (works []ArchiveWork) {
-	for _, s := range m.listShards() {
+// ListArchiveWork also submits the bans that the registry has, and removes from the histories what is older than retention.
+func (m *Manager) ListArchiveWork(ctx context.Context, retention time.Duration, isExpired func(object.Key) bool) (works []ArchiveWork) {
+	shards, version := m.listShards(), m.GetFormatVersion()
+	m.confirmRegistry(ctx, shards)
+	windowRevision, segmentRevision := m.getRevisionAt(retention), m.getRevisionAt(max(retention, minHistoryAge))
+	for _, s := range shards {
 		s.mutex.Lock()
 		for id, state := range s.channels {
-			state.recordings.ForgetExpired(func(revision int64) bool { return isExpired(object.Key{Channel: id, Revision: revision}) })
-			work := ArchiveWork{Channel: id, ChannelName: state.name, Epoch: s.epoch, Recordings: slices.Clone(state.recordings.ListRecordings())}
-			if state.recordings.HasRecents(state.log) && m.GetFormatVersion() >= recording.MinVersion {
-				settings, _ := m.options.Registry.GetChannel(id)
-				work.BannedWindow, work.IsBanned = state.recordings.FindBannedWindow(state.log, &settings)
+			if state.recordings.HasRecents(state.log) && s.hasCurrentRegistry.Load() {
+				settings, _ := m.getBanSettings(state)
+				cutoffs := recording.Cutoffs{IsExpired: func(revision int64) bool { return isExpired(object.Key{Channel: id, Revision: revision}) }}
+				if version >= recording.MinVersion && state.recordings.HasPendingBan(state.log, &settings) {
+					s.submitRecordingChange(id, recording.Change{Kind: recording.ChangeBan})
+				} else {
+					cutoffs.WindowRevision, cutoffs.SegmentRevision = windowRevision, segmentRevision
+				}
+				if change, hasChange := state.recordings.ForgetSegments(state.log, cutoffs); hasChange && version >= recording.HistoryVersion {
+					s.submitRecordingChange(id, change)
+				}
 			}
-			if work.IsBanned || len(work.Recordings) > 0 {
-				works = append(works, work)
+			if recordings := state.recordings.ListRecordings(); len(recordings) > 0 {
+				works = append(works, ArchiveWork{Channel: id, ChannelName: state.name, Epoch: s.epoch, Recordings: slices.Clone(recordings)})
 			}
 		}
 		s.mutex.Unlock()
 	}
 	return works
+}
+
+// getBanSettings is Registry.GetChannel, except that a channel that was deleted during a ban stays until that has its evidence.
+func (m *Manager) getBanSettings(state *channelState) (settings channel.Channel, isKnown bool) {
+	if settings, isKnown = m.options.Registry.GetChannel(state.id); isKnown || m.options.IsDeletedDuringBan == nil {
+		return settings, isKnown
+	}
+	settings = channel.Channel{ID: state.id, Name: state.name, Disabled: m.options.IsDeletedDuringBan(state.name, state.id)}
+	return settings, m.GetFormatVersion() >= recording.MinVersion && state.recordings.HasPendingBan(state.log, &settings)
+}
+
+// confirmRegistry sets hasCurrentRegistry. An older mirror could show a ban whose end the previous owner has seen.
+func (m *Manager) confirmRegistry(ctx context.Context, shards []*shard) {
+	if !slices.ContainsFunc(shards, func(s *shard) bool { return !s.hasCurrentRegistry.Load() }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Failure)
+	defer cancel()
+	if _, err := m.options.Registry.IsDeleted(ctx, 0); err == nil {
+		for _, s := range shards {
+			s.hasCurrentRegistry.Store(true)
+		}
+	}
 }
 
 // SubmitRecordingChange adds a change to the next commit, if this server still owns the shard in epoch. It
@@ -55,8 +93,7 @@ func (m *Manager) SubmitRecordingChange(id channel.ID, epoch int64, change recor
 	}
 	defer s.mutex.Unlock()
 	if s.epoch == epoch {
-		s.recordingChanges = slices.DeleteFunc(s.recordingChanges, func(c recordingChange) bool { return c.Recording == change.Recording && c.Kind == change.Kind })
-		s.recordingChanges = append(s.recordingChanges, recordingChange{id, change})
+		s.submitRecordingChange(id, change)
 	}
 }
 
@@ -65,30 +102,104 @@ type recordingChange struct {
 	recording.Change
 }
 
+func (s *shard) submitRecordingChange(id channel.ID, change recording.Change) {
+	s.recordingChanges = slices.DeleteFunc(s.recordingChanges, func(c recordingChange) bool {
+		return c.channel == id && c.Recording == change.Recording && c.Kind == change.Kind
+	})
+	s.recordingChanges = append(s.recordingChanges, recordingChange{id, change})
+}
+
+// CutRecording returns once the recording of query gets no segment that is saved later.
+func (m *Manager) CutRecording(ctx context.Context, query recording.Query) error {
+	for {
+		confirmation, err := m.Confirm(ctx)
+		if err != nil {
+			return err
+		}
+		s, err := confirmation.lockShard(query.Channel)
+		if err != nil {
+			return err
+		}
+		var changed <-chan struct{}
+		if state := s.channels[query.Channel]; state != nil {
+			if open := state.recordings.FindRecording(0); open != nil && open.ID == query.Recording {
+				s.submitRecordingChange(state.id, recording.Change{Kind: recording.ChangeCut, Recording: open.ID})
+				changed = state.getChanged(anyPlaylist)
+			}
+		}
+		s.mutex.Unlock()
+		if changed == nil {
+			return nil
+		} else if err := s.wait(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+func createRecordingID() recording.ID { return recording.ID(max(1, rand.Uint64())) }
+
 // proposeRecordings starts and stops recordings in the commit of a source, so that no failure can separate the two.
 // It then adds the submitted changes, with their events.
 func (m *Manager) proposeRecordings(p *proposal) {
-	s, createID := p.shard, func() recording.ID { return recording.ID(max(1, rand.Uint64())) }
+	s, version := p.shard, m.GetFormatVersion()
 	for index := range p.records {
-		if record := p.records[index]; record.Kind == timeline.KindSource && m.GetFormatVersion() >= recording.MinVersion {
+		if record := p.records[index]; record.Kind == timeline.KindSource && version >= recording.MinVersion {
 			if settings, exists := m.options.Registry.GetChannel(record.Channel); exists {
 				state := s.channels[record.Channel]
-				for _, change := range state.recordings.ProposeBoundaries(state.log, record.Sequence, settings.Record, createID) {
+				for _, change := range state.recordings.ProposeBoundaries(state.log, record.Sequence, settings.Record, version, createRecordingID) {
 					p.records = append(p.records, change.NewRecord(record.Channel))
 				}
 			}
 		}
 	}
+	if s.headRevision < s.recoveryRevision && version >= recording.HistoryVersion {
+		p.records = append(s.proposeRecordingSplits(), p.records...)
+	}
+	banBytes := 0
 	for _, change := range s.recordingChanges {
-		state := s.channels[change.channel]
-		if state == nil || state.isDeleted || state.recordings.FindRecording(change.Recording) == nil {
-			continue
-		}
-		if p.records = append(p.records, change.NewRecord(state.id)); change.IsAnnounced && m.options.EmitsEvents != nil && m.options.EmitsEvents() {
-			p.transaction.Puts = append(p.transaction.Puts, s.buildReadyEvent(state, state.recordings.FindRecording(change.Recording)))
+		switch state := s.channels[change.channel]; {
+		case state == nil || state.isDeleted:
+		case change.Kind == recording.ChangeBan:
+			if banBytes < maxBanBytes {
+				banBytes += m.proposeBan(p, state)
+			}
+		case change.Recording == 0 || state.recordings.FindRecording(change.Recording) != nil:
+			if p.records = append(p.records, change.NewRecord(state.id)); change.IsAnnounced && m.options.EmitsEvents != nil && m.options.EmitsEvents() {
+				p.transaction.Puts = append(p.transaction.Puts, s.buildReadyEvent(state, state.recordings.FindRecording(change.Recording)))
+			}
 		}
 	}
 	s.recordingChanges = nil
+}
+
+func (s *shard) proposeRecordingSplits() (records []timeline.Record) {
+	for id, state := range s.channels {
+		for _, change := range state.recordings.ProposeSplits(createRecordingID) {
+			records = append(records, change.NewRecord(id))
+		}
+	}
+	return records
+}
+
+// proposeBan returns the size of the record that it adds, if any.
+func (m *Manager) proposeBan(p *proposal, state *channelState) (size int) {
+	settings, _ := m.getBanSettings(state)
+	isLogged := m.GetFormatVersion() >= recording.HistoryVersion
+	change, isDue := state.recordings.ProposeBan(state.log, &settings, func(window timeline.WindowID) recording.ID {
+		if isLogged {
+			return createRecordingID()
+		}
+		// A successor then completes the same item, also one of release 0.4.
+		return recording.ID(max(1, object.ComputeChecksum(fmt.Appendf(nil, "evidence %s %d", state.id, window))))
+	})
+	switch {
+	case isDue && isLogged:
+		record := change.NewRecord(state.id)
+		p.records, size = append(p.records, record), len(record.Payload)
+	case isDue:
+		state.recordings.ApplyBan(change)
+	}
+	return size
 }
 
 func (s *shard) buildReadyEvent(state *channelState, r *recording.Recording) kv.Entry {
@@ -102,15 +213,25 @@ func (s *shard) buildReadyEvent(state *channelState, r *recording.Recording) kv.
 	return kv.Entry{Key: channel.EventKeyPrefix + event.ID, Value: value}
 }
 
-// ReadRecordings answers a query with the committed state.
-func (c Confirmation) ReadRecordings(query recording.Query) (recording.Reply, error) {
-	s, err := c.lockShard(query.Channel)
+// ReadRecordings answers a query with a state that is no older than the call.
+func (m *Manager) ReadRecordings(ctx context.Context, query recording.Query) (recording.Reply, error) {
+	if query.NeedsBans {
+		if _, err := m.options.Registry.IsDeleted(ctx, query.Channel); err != nil {
+			return recording.Reply{}, err
+		}
+	}
+	confirmation, err := m.Confirm(ctx)
+	if err != nil {
+		return recording.Reply{}, err
+	}
+	s, err := confirmation.lockShard(query.Channel)
 	if err != nil {
 		return recording.Reply{}, err
 	}
 	defer s.mutex.Unlock()
 	if state := s.channels[query.Channel]; state != nil {
-		return state.recordings.AnswerQuery(state.log, query), nil
+		settings, _ := m.options.Registry.GetChannel(query.Channel)
+		return state.recordings.AnswerQuery(state.log, &settings, query), nil
 	}
-	return recording.Reply{IsOffline: true}, nil
+	return recording.Reply{IsOffline: true, HasBans: query.NeedsBans}, nil
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
@@ -27,6 +28,9 @@ type shard struct {
 	openJobs   map[job.ID]openJob
 	// recordingChanges wait for the next commit.
 	recordingChanges []recordingChange
+	// hasCurrentRegistry is set once the registry's mirror has every write that preceded the claim.
+	hasCurrentRegistry atomic.Bool
+	recoveryRevision   int64 // That of kv.LatestRecoveryKey at the claim.
 
 	head         headRecord // Includes the batch in flight.
 	headRevision int64

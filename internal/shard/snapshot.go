@@ -11,9 +11,23 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-// maxSnapshotPart is the number of channels in one batch of a snapshot. With full windows they take
-// about 7 MiB, so a commit stays within the store's limit however large the shard is.
-const maxSnapshotPart = 128
+// Bounds on one batch of a snapshot, so that a commit stays within the store's limit however large the shard is.
+const (
+	// maxSnapshotPart channels with full windows take about 7 MiB.
+	maxSnapshotPart = 128
+	// maxSnapshotRecordingBytes is for their recordings and histories. The channel that exceeds it is the part's last.
+	maxSnapshotRecordingBytes = 2 << 20
+)
+
+// takeSnapshotPart returns the channels for one batch, and the IDs that remain. It skips deleted channels.
+func (s *shard) takeSnapshotPart(ids []channel.ID) (part []*channelState, remaining []channel.ID) {
+	for size := 0; len(ids) > 0 && len(part) < maxSnapshotPart && size < maxSnapshotRecordingBytes; ids = ids[1:] {
+		if state := s.channels[ids[0]]; state != nil {
+			part, size = append(part, state), size+state.recordings.EstimateSize()
+		}
+	}
+	return part, ids
+}
 
 // snapshotProgress is a snapshot that has begun. Its parts go into consecutive batches, and a later
 // batch deletes the log before the first. A successor simply begins again.
@@ -44,13 +58,7 @@ func (s *shard) proposeSnapshotPart() (part []*channelState) {
 	if s.snapshot == nil {
 		s.beginSnapshot()
 	}
-	count := min(maxSnapshotPart, len(s.snapshot.remaining))
-	for _, id := range s.snapshot.remaining[:count] {
-		if state := s.channels[id]; state != nil {
-			part = append(part, state)
-		}
-	}
-	s.snapshot.remaining = s.snapshot.remaining[count:]
+	part, s.snapshot.remaining = s.takeSnapshotPart(s.snapshot.remaining)
 	return part
 }
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -49,14 +49,16 @@ func (m *Manager) splitShard(ctx context.Context, view *cluster.View, served *sh
 	}
 	parent.splitCount++
 	parent.head.splitCount = parent.splitCount
-	var moved []*channelState
-	for id, state := range parent.channels {
+	var moved []channel.ID
+	for id := range parent.channels {
 		if !m.holdsChannel(parent, id) {
-			moved = append(moved, state)
+			moved = append(moved, id)
 		}
 	}
 	childHead := parent.head // The positions continue, because the IDs of a channel's events derive from them.
-	for part := range slices.Chunk(moved, maxSnapshotPart) {
+	for len(moved) > 0 {
+		var part []*channelState
+		part, moved = parent.takeSnapshotPart(moved)
 		entry := kv.Entry{Key: formatLogKey(childIndex, childHead.nextPosition), Value: wire.Append(nil, version, &logBatch{channels: part})}
 		results, _, err := m.options.Store.Commit(ctx, kv.Transaction{Conditions: conditions, Puts: []kv.Entry{entry}})
 		if err != nil {

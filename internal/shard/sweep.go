@@ -29,7 +29,7 @@ func (m *Manager) sweepShard(s *shard) (missing []channel.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, state := range s.channels {
-		settings, isKnown := m.options.Registry.GetChannel(id)
+		settings, isKnown := m.getBanSettings(state)
 		if !isKnown {
 			missing = append(missing, id)
 		} else if !state.log.PrepareWithdrawal(settings.BanEndRevision) && settings.Disabled && state.log.IsLive() && len(s.requests) < maxWaitingRequests {
@@ -42,7 +42,7 @@ func (m *Manager) sweepShard(s *shard) (missing []channel.ID) {
 func (s *shard) markDeleted(id channel.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if state := s.channels[id]; state != nil {
+	if state := s.channels[id]; state != nil && !state.recordings.HasEvidence() { // A later sweep returns to it.
 		state.isDeleted = true
 	}
 }

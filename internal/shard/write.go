@@ -25,7 +25,7 @@ type request struct {
 	err     error
 }
 
-// checkAccess refuses a publisher whose channel is banned, or whose stream key has been replaced.
+// checkAccess refuses a publisher whose channel is banned or was during its session, or whose stream key has been replaced.
 func (r *request) checkAccess() error {
 	var keyID string
 	switch {
@@ -36,9 +36,12 @@ func (r *request) checkAccess() error {
 	default:
 		return nil
 	}
-	if r.channel.Disabled {
+	switch {
+	case r.channel.Disabled:
 		return channel.ErrGone
-	} else if keyID != "" && keyID != r.channel.GetKeyID() {
+	case r.source != nil && r.source.HasSession && r.source.Epoch < r.channel.BanEndRevision:
+		return fmt.Errorf("channel was banned since the publisher connected: %w", channel.ErrGone)
+	case keyID != "" && keyID != r.channel.GetKeyID():
 		return fmt.Errorf("stream key was changed: %w", channel.ErrInvalidKey)
 	}
 	return nil

@@ -80,6 +80,7 @@ func TestBanHidesRecordingsAndItsBroadcastForGood(t *testing.T) {
 				a.setRecord(true)
 				a.startBroadcast("earlier", 2)()
 				earlier := a.waitUntilReady(catalog.KindRecording, 1)[0]
+				time.Sleep(2 * time.Minute) // Within the retention, the ban would cover it.
 				a.publishSegments("banned", 3)
 				banned := a.listItems(catalog.KindRecording)[0]
 				clip, err := a.Admin.CreateClip(t.Context(), "news", archive.ClipRequest{DurationSeconds: 30})
@@ -90,7 +91,7 @@ func TestBanHidesRecordingsAndItsBroadcastForGood(t *testing.T) {
 				}
 				a.setBan(false)
 				evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
-				require.True(t, strings.Join(a.saved, "") == a.exportSource(evidence.ID), "evidence has other bytes")
+				require.True(t, strings.Join(a.saved[2:], "") == a.exportSource(evidence.ID), "evidence has other bytes")
 				require.True(t, a.waitUntilReady(catalog.KindRecording, 2)[0].Withdrawn)
 				require.True(t, strings.Join(a.saved[2:], "") == a.exportSource(banned.ID), "recording has other bytes")
 				time.Sleep(2 * time.Second)

@@ -136,7 +136,7 @@ func TestRecordingsFollowReconnectsAndTheSetting(t *testing.T) {
 		items := a.waitUntilReady(catalog.KindRecording, 3)
 		a.requireSources(items[2], a.saved[:6])
 		a.requireSources(items[1], a.saved[6:8])
-		a.requireSources(items[0], a.saved[10:])
+		a.requireSources(items[0], a.saved[8:])
 
 		page, err := a.Admin.ListRecordings(t.Context(), "news", catalog.KindRecording, "", 2)
 		require.NoError(t, err)

@@ -80,7 +80,9 @@ func TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook(t *testing.T) {
 		require.ErrorContains(t, err, "correct archive.url")
 		require.Zero(t, a.GetStatus().Channels.Total)
 	})
-	testWithBucket(t, Options{Configure: func(c *config.Config) { c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, secretFile }}, s3, func(t *testing.T, a *archiveCluster) {
+	testWithBucket(t, Options{Configure: func(c *config.Config) {
+		c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, secretFile
+	}}, s3, func(t *testing.T, a *archiveCluster) {
 		result, err := a.restoreIntoEmptyCluster(backup, failOnConflict)
 		require.NoError(t, err)
 		require.Regexp(t, "SRT passphrase.*webhook.url was not restored.*--replace-original", strings.Join(result.Warnings, " "))

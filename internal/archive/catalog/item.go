@@ -49,6 +49,9 @@ type Item struct {
 	FirstSequence int64               `json:"first_sequence"`
 	Pages         []recording.PageRef `json:"pages"`
 	HasMP4        bool                `json:"has_mp4,omitempty"`
+	MP4Checksum   uint64              `json:"mp4_checksum,string,omitempty"` // Names the MP4 file, unless it is 0.
+	// IsDeletedByRequest tells deleted evidence from that of a deleted channel, which admins can still read.
+	IsDeletedByRequest bool `json:"-"`
 	// IsWithdrawn is set if a ban has hidden the item's broadcast for good.
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
 	// IsSigned is set for a clip of media that needed a playback token, and for such an item from a backup. See NeedsToken.
@@ -83,6 +86,8 @@ func (i *Item) CodeFields(c *wire.Codec) {
 	if c.Version() >= accessVersion {
 		wire.Bool(c, &i.IsSigned)
 		wire.Int(c, &i.FirstRevision)
+		wire.Fixed(c, &i.MP4Checksum)
+		wire.Bool(c, &i.IsDeletedByRequest)
 	}
 }
 

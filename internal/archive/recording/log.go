@@ -6,8 +6,8 @@ package recording
 import (
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
@@ -17,69 +17,55 @@ const (
 	// That bounds its playlist, and lets the recordings of an endless broadcast expire.
 	MaxLength    = 48 * MaxPageLength
 	maxPageCount = 256
-	// maxRecentCount bounds the segments that are remembered for clips and bans.
-	maxRecentCount = 150
+	// leadDuration is how far back a recording starts if the setting is turned on during a broadcast.
+	leadDuration = 30 * time.Second
 )
 
-// ChangeKind says what a Change does. The values are stored.
-type ChangeKind uint8
-
-// Change kinds.
-const (
-	changeStart  ChangeKind = 1 // Starts a recording at Sequence.
-	changeStop   ChangeKind = 2 // Ends a recording before Sequence.
-	ChangePage   ChangeKind = 3 // Commits the Page that starts at Sequence. It and its files are durable.
-	ChangeFinish ChangeKind = 4 // Removes an indexed recording, which the catalog has as ready.
-	ChangeCut    ChangeKind = 5 // Ends a recording after the newest saved segment. The next one starts another.
-	ChangeStored ChangeKind = 6 // Says that every file of the pending segments before Sequence is durable.
-)
-
-// Change is the payload of a record of timeline.KindRecording.
-type Change struct {
-	Kind      ChangeKind
-	Recording ID
-	Sequence  int64
-	Page      PageRef
-	// IsAnnounced makes ChangeFinish emit an event. It is not stored.
-	IsAnnounced bool
-}
-
-// CodeFields implements wire.Message.
-func (c *Change) CodeFields(codec *wire.Codec) {
-	wire.Int(codec, &c.Kind)
-	wire.Fixed(codec, &c.Recording)
-	wire.Int(codec, &c.Sequence)
-	if c.Kind == ChangePage {
-		c.Page.CodeFields(codec)
-	}
-}
-
-// NewRecord returns the record that commits the change.
-func (c Change) NewRecord(id channel.ID) timeline.Record {
-	return timeline.Record{Kind: timeline.KindRecording, Channel: id, Payload: wire.Append(nil, MinVersion, &c)}
-}
-
-// Log holds one channel's unfinished recordings. The zero value has none.
+// Log holds one channel's unfinished recordings and evidence, and its history. The zero value has none.
 type Log struct {
-	// Committed state.
 	recordings     []Recording // Oldest first.
 	hasRecorded    bool
 	recordedWindow timeline.WindowID // Of the newest recording, if hasRecorded is set.
 
-	// recent has the newest complete segments, recorded or not. It is not stored: a successor has
-	// those of the last snapshot's window and the later ones.
-	recent             []Segment
-	nextRecentSequence int64
+	// The other fields are stored from HistoryVersion on. Only proposals depend on them, never the effect of a record.
+
+	recordedSequence int64 // Follows the newest recording that has ended, or is 0.
+	bannedSequence   int64 // Follows the segments of the newest ChangeBan.
+	// window is the newest one, and firstWindow the one in which its first broadcast began. They differ if that has resumed.
+	window, firstWindow timeline.WindowID
+	history             history
 }
 
 // CodeFields codes the committed state, for snapshots.
 func (l *Log) CodeFields(c *wire.Codec) {
-	wire.Slice(c, &l.recordings, (*Recording).CodeFields)
+	if c.Version() < HistoryVersion && !c.IsDecoding() {
+		recordings := slices.DeleteFunc(slices.Clone(l.recordings), func(r Recording) bool { return r.IsEvidence })
+		wire.Slice(c, &recordings, (*Recording).CodeFields)
+	} else {
+		wire.Slice(c, &l.recordings, (*Recording).CodeFields)
+	}
 	wire.Bool(c, &l.hasRecorded)
 	wire.Int(c, &l.recordedWindow)
+	if c.Version() >= HistoryVersion {
+		wire.Int(c, &l.recordedSequence)
+		wire.Int(c, &l.bannedSequence)
+		wire.Int(c, &l.window)
+		wire.Int(c, &l.firstWindow)
+		l.history.codeFields(c)
+	}
 }
 
-// ListRecordings returns the unfinished recordings, oldest first. The result is valid until the next Apply, and its elements for ever.
+// EstimateSize returns about the number of bytes that CodeFields appends.
+func (l *Log) EstimateSize() int {
+	const pageSize = 32
+	size := l.history.size
+	for index := range l.recordings {
+		size += l.recordings[index].EstimatePendingSize() + pageSize*len(l.recordings[index].Pages)
+	}
+	return size
+}
+
+// ListRecordings returns the unfinished recordings and evidence, oldest first. The result is valid until the next Apply, and its elements for ever.
 func (l *Log) ListRecordings() []Recording { return l.recordings }
 
 // FindRecording returns an unfinished recording, or nil. ID 0 selects the one that the next segment continues.
@@ -92,20 +78,76 @@ func (l *Log) FindRecording(id ID) *Recording {
 	return nil
 }
 
-// ProposeBoundaries returns the changes that must be committed together with the source at sequence, and after it.
-//
-// A window's first recording also gets the segments that are still listed. Otherwise a broadcast would lose its start
-// if it reached the owner before the setting did.
-func (l *Log) ProposeBoundaries(c *timeline.Channel, sequence int64, isRecorded bool, createID func() ID) (changes []Change) {
-	open := l.FindRecording(0)
-	if open != nil && (!isRecorded || sequence-open.FirstSequence >= MaxLength || len(open.Pages) >= maxPageCount || open.EstimatePendingSize() > MaxPendingSize) {
-		changes, open = append(changes, Change{Kind: changeStop, Recording: open.ID, Sequence: sequence}), nil
+// isBlocked reports whether r must end, because it cannot drop its oldest pending segments, which are listed.
+// It leaves half of the channel's limit to its successor.
+func (l *Log) isBlocked(r *Recording) bool {
+	return r.CountStored() > 0 && (l.isOverLimit(r) || r.EstimatePendingSize() > maxChannelPendingSize/2)
+}
+
+// isOverLimit reports whether r must drop pending segments.
+func (l *Log) isOverLimit(r *Recording) bool {
+	if !r.sharesLimit {
+		return r.EstimatePendingSize() > MaxPendingSize
 	}
-	if open == nil && isRecorded {
-		if position := getPosition(c); !position.IsEnded && (!l.hasRecorded || l.recordedWindow != c.GetWindowID()) {
-			sequence = position.FirstSequence
+	size := 0
+	for index := range l.recordings {
+		if !l.recordings[index].IsEvidence {
+			size += l.recordings[index].EstimatePendingSize()
 		}
-		changes = append(changes, Change{Kind: changeStart, Recording: createID(), Sequence: sequence})
+	}
+	return size > maxChannelPendingSize
+}
+
+// ProposeBoundaries returns the changes that must be committed together with the source at sequence, and after it.
+func (l *Log) ProposeBoundaries(c *timeline.Channel, sequence int64, isRecorded bool, version byte, createID func() ID) (changes []Change) {
+	start := Change{Kind: changeStart, Sequence: sequence}
+	if version >= HistoryVersion {
+		start.Kind = changeStartWithHistory
+	}
+	switch open := l.FindRecording(0); {
+	case open == nil && isRecorded && !getPosition(c).IsEnded:
+		l.addLead(c, &start)
+	case open == nil:
+	case isRecorded && sequence-open.FirstSequence < MaxLength && len(open.Pages) < maxPageCount && !l.isBlocked(open):
+		return nil
+	default: // Without an ID, it also ends the successor that a changeSplit of the same commit starts.
+		changes = append(changes, Change{Kind: changeStop, Sequence: sequence})
+	}
+	if isRecorded {
+		start.Recording = createID()
+		changes = append(changes, start)
+	}
+	return changes
+}
+
+// addLead moves a start back by leadDuration, and at least to the first listed segment, but not into an earlier recording.
+// Without the listed ones, a broadcast would lose its start if it reached the owner before the setting did.
+func (l *Log) addLead(c *timeline.Channel, start *Change) {
+	firstListed, isRecordedWindow := getPosition(c).FirstSequence, l.hasRecorded && l.recordedWindow == c.GetWindowID()
+	if start.Kind == changeStart || isRecordedWindow && l.recordedSequence == 0 {
+		if !isRecordedWindow {
+			start.Sequence = firstListed
+		}
+		return
+	}
+	segments := l.listRecentSegments(c, l.recordedSequence)
+	first, duration := len(segments), time.Duration(0)
+	for ; first > 0 && segments[first-1].Window == c.GetWindowID(); first-- {
+		if duration >= leadDuration && segments[first].Sequence <= firstListed && !segments[first].NeedsPreroll {
+			break
+		}
+		start.Sequence, duration = segments[first-1].Sequence, duration+segments[first-1].Duration
+	}
+	start.segments = slices.DeleteFunc(segments[first:], func(s Segment) bool { return s.Sequence >= c.GetCompleteSequence() })
+}
+
+// ProposeSplits returns the changes that must precede every other record after a recovery of the metadata store. That may
+// have dropped records by which the archive has files for the next sequence numbers, so those must get other keys.
+func (l *Log) ProposeSplits(createID func() ID) (changes []Change) {
+	for _, r := range l.recordings {
+		if !r.IsComplete() {
+			changes = append(changes, Change{Kind: changeSplit, Recording: r.ID, nextID: createID()})
+		}
 	}
 	return changes
 }
@@ -115,58 +157,111 @@ func getPosition(c *timeline.Channel) timeline.Position {
 }
 
 // Apply passes a committed record to the channel's timeline, and follows its effect.
-func (l *Log) Apply(c *timeline.Channel, record *timeline.Record, commit timeline.Commit) error {
+func (l *Log) Apply(c *timeline.Channel, record *timeline.Record, commit timeline.Commit) (err error) {
 	switch record.Kind {
 	case timeline.KindRecording:
 		var change Change
-		if err := wire.Decode(record.Payload, MinVersion, &change); err != nil {
+		if err := wire.Decode(record.Payload, wire.LatestVersion, &change); err != nil {
 			return fmt.Errorf("channel %s: change of a recording: %w", record.Channel, err)
 		}
 		l.applyChange(c, change)
 	case timeline.KindWithdraw: // It also removes incomplete segments.
 		l.collectSegments(c, c.GetNextSequence(), true)
-		return c.Apply(record, commit)
+		err = c.Apply(record, commit)
 	default:
-		l.collectRecentSegments(c, c.GetCompleteSequence()) // The window of a snapshot, before a trim.
-		if err := c.Apply(record, commit); err != nil {
-			return err
+		l.collectHistory(c, c.GetCompleteSequence()) // The window of a snapshot, before a trim.
+		previousBroadcast := c.GetBroadcast()
+		err = c.Apply(record, commit)
+		if window := c.GetWindowID(); window != l.window && (record.Kind == timeline.KindSource || record.Kind == timeline.KindPart) {
+			if l.window == 0 || c.GetBroadcast() != previousBroadcast {
+				l.firstWindow = window
+			}
+			l.window = window
 		}
 	}
-	l.collectSegments(c, c.GetCompleteSequence(), getPosition(c).IsEnded)
-	return nil
+	if err == nil {
+		l.collectSegments(c, c.GetCompleteSequence(), getPosition(c).IsEnded)
+	}
+	return err
 }
 
 func (l *Log) applyChange(c *timeline.Channel, change Change) {
 	switch r := l.FindRecording(change.Recording); {
-	case change.Kind == changeStart && !c.IsOffline():
-		first := max(change.Sequence, getPosition(c).FirstSequence) // The same commit may have trimmed the window.
-		started := Recording{
-			ID: change.Recording, Window: c.GetWindowID(), Broadcast: c.GetBroadcast(), FirstSequence: first,
-			Date: c.GetListedEntry(first, timeline.SourceIndex).Date, Variants: listVariants(c),
-		}
-		l.recordings, l.hasRecorded, l.recordedWindow = append(l.recordings, started), true, started.Window
+	case change.Kind == changeStart, change.Kind == changeStartWithHistory:
+		l.startRecording(c, change)
+	case change.Kind == ChangeBan:
+		l.ApplyBan(change)
+	case change.Kind == changeForget:
+		l.history.removeBefore(change.Sequence)
 	case r == nil:
 	case change.Kind == changeStop && r.EndSequence == 0:
 		r.EndSequence = change.Sequence
 	case change.Kind == ChangeCut && r.EndSequence == 0:
 		r.EndSequence = c.GetNextSequence()
+	case change.Kind == changeSplit:
+		l.splitRecording(c, r, change.nextID)
 	case change.Kind == ChangePage:
 		r.applyPage(change.Sequence, change.Page)
 	case change.Kind == ChangeStored:
 		r.StoredSequence = max(r.StoredSequence, min(change.Sequence, r.GetNextSequence()))
+	case change.Kind == ChangeLost:
+		for len(r.Pending) > 0 && r.Pending[0].Sequence < change.Sequence && r.CountStored() == 0 {
+			r.dropOldestPending()
+		}
 	case change.Kind == ChangeFinish && r.IsIndexed():
 		l.recordings = slices.DeleteFunc(l.recordings, func(r Recording) bool { return r.ID == change.Recording })
 	}
 }
 
+// startRecording returns nil if the window has no segment to start with.
+func (l *Log) startRecording(c *timeline.Channel, change Change) *Recording {
+	started := Recording{
+		ID: change.Recording, Window: c.GetWindowID(), Broadcast: c.GetBroadcast(), FirstSequence: change.Sequence,
+		Pending: change.segments, sharesLimit: change.Kind != changeStart,
+	}
+	switch {
+	case c.IsOffline() || change.Sequence >= c.GetNextSequence():
+		return nil
+	case len(change.segments) > 0:
+		started.Date = change.segments[0].Date
+	default:
+		started.FirstSequence = max(change.Sequence, getPosition(c).FirstSequence) // The same commit may have trimmed the window.
+		started.Date = c.GetListedEntry(started.FirstSequence, timeline.SourceIndex).Date
+	}
+	started.Variants = listVariants(c)
+	l.recordings, l.hasRecorded, l.recordedWindow = append(l.recordings, started), true, started.Window
+	return &l.recordings[len(l.recordings)-1]
+}
+
+func (l *Log) splitRecording(c *timeline.Channel, r *Recording, nextID ID) {
+	sequence, endSequence, ban := r.GetNextSequence(), r.EndSequence, r.Ban
+	if sequence == r.FirstSequence {
+		r.ID = nextID
+		return
+	}
+	r.EndSequence = sequence
+	if next := l.startRecording(c, Change{Kind: changeSplit, Recording: nextID, Sequence: sequence}); next != nil {
+		next.EndSequence, next.Ban = endSequence, ban
+	}
+}
+
 // collectSegments takes the window's segments before nextSequence. isEnd says that the window gets no others.
 func (l *Log) collectSegments(c *timeline.Channel, nextSequence int64, isEnd bool) {
-	l.collectRecentSegments(c, nextSequence)
+	l.collectHistory(c, nextSequence)
 	for index := range l.recordings {
 		r := &l.recordings[index]
 		if isEnd && r.EndSequence == 0 {
 			r.EndSequence = nextSequence
 		}
-		r.collectSegments(c, nextSequence)
+		if !r.IsEvidence {
+			l.recordedSequence = max(l.recordedSequence, r.EndSequence)
+		}
+		for sequence := r.GetNextSequence(); sequence < nextSequence && !r.IsComplete(); sequence++ {
+			r.Pending = append(r.Pending, describeSegment(c, sequence))
+			r.Variants = mergeVariants(r.Variants, listVariants(c))
+			for len(r.Pending) > 0 && r.CountStored() == 0 && l.isOverLimit(r) {
+				r.dropOldestPending()
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package recording
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,8 @@ type owner struct {
 	log        Log
 	now        time.Duration
 	revision   int64
+	version    byte
+	duration   time.Duration // Of a segment.
 	broadcast  int
 	index      int64
 	isRecorded bool
@@ -36,7 +39,7 @@ type owner struct {
 
 func newOwner(t require.TestingT) *owner {
 	settings := &timeline.Settings{Ladder: media.NewDefaultLadder(), GetReconnectWindow: func() time.Duration { return 30 * time.Second }}
-	return &owner{t: t, settings: settings, timeline: timeline.NewChannel(settings, 1), isRecorded: true, expected: map[int64]bool{}}
+	return &owner{t: t, settings: settings, timeline: timeline.NewChannel(settings, 1), version: wire.LatestVersion, duration: 4 * time.Second, isRecorded: true, expected: map[int64]bool{}}
 }
 
 func (o *owner) CodeFields(c *wire.Codec) {
@@ -49,7 +52,7 @@ func (o *owner) commit(records []timeline.Record, changes ...Change) {
 	for _, record := range records {
 		if record.Kind == timeline.KindSource {
 			o.expected[record.Sequence] = o.isRecorded
-			changes = append(changes, o.log.ProposeBoundaries(o.timeline, record.Sequence, o.isRecorded, func() ID { return ID(o.revision + 1) })...)
+			changes = append(changes, o.log.ProposeBoundaries(o.timeline, record.Sequence, o.isRecorded, o.version, func() ID { return ID(o.revision + 1) })...)
 		}
 	}
 	for _, change := range changes {
@@ -63,7 +66,7 @@ func (o *owner) commit(records []timeline.Record, changes ...Change) {
 }
 
 func (o *owner) wait(duration time.Duration) {
-	for end := o.now + duration; o.now < end; o.now += time.Second {
+	for end := o.now + duration; o.now < end; o.now += min(duration, time.Second) {
 		o.commit(nil)
 	}
 }
@@ -72,13 +75,13 @@ func (o *owner) saveSegment() {
 	source := timeline.Source{
 		Broadcast: fmt.Sprint("b", o.broadcast), Index: o.index, IsTakeover: true,
 		Object: object.Ref{Key: object.Key{Channel: 1, Revision: o.revision + 1, Nonce: uint64(o.revision)}, Size: 1000},
-		Info:   media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: 4 * time.Second, Opaque: true},
+		Info:   media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: o.duration, Opaque: true},
 	}
 	_, records, err := o.timeline.ProposeSource(source, o.now, func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} })
 	require.NoError(o.t, err)
 	o.index++
 	o.commit(records)
-	o.wait(4 * time.Second)
+	o.wait(o.duration)
 }
 
 func (o *owner) endBroadcast() {
@@ -95,7 +98,7 @@ func (o *owner) endBroadcast() {
 
 // takeOver continues from a snapshot.
 func (o *owner) takeOver() {
-	snapshot := wire.Append(nil, wire.LatestVersion, o)
+	snapshot := wire.Append(nil, o.version, o)
 	o.timeline, o.log = timeline.NewChannel(o.settings, 1), Log{}
 	require.NoError(o.t, wire.Decode(snapshot, wire.LatestVersion, o))
 	o.timeline.Recover(o.now, true, func(int64) (time.Duration, bool) { return 0, false })
@@ -130,6 +133,10 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 					o.commit(nil, Change{Kind: ChangeCut, Recording: open.ID})
 				}
 			},
+			"recover": func(*rapid.T) {
+				nextID := ID(o.revision+1) << 32
+				o.commit(nil, o.log.ProposeSplits(func() ID { nextID++; return nextID })...)
+			},
 			"take over": func(*rapid.T) { o.takeOver() },
 			"archive":   func(*rapid.T) { o.archivePendingSegments() },
 		})
@@ -139,7 +146,8 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 		counts := map[int64]int{}
 		for _, r := range o.finished {
 			require.Greater(t, r.EndSequence, r.FirstSequence)
-			require.True(t, o.expected[r.EndSequence-1], "recording has a segment from after its stop")
+			require.True(t, o.expected[r.EndSequence-1] || slices.ContainsFunc(o.finished, func(next Recording) bool { return next.FirstSequence == r.EndSequence }),
+				"recording has a segment from after its stop")
 			for sequence := r.FirstSequence; sequence < r.EndSequence; sequence++ {
 				counts[sequence]++
 			}
@@ -150,8 +158,9 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 	})
 }
 
-func TestRecordingWithoutPagesStaysBounded(t *testing.T) {
+func TestRecordingWithoutPagesStaysBoundedInVersion4(t *testing.T) {
 	o := newOwner(t)
+	o.version = MinVersion
 	for range 1000 {
 		o.saveSegment()
 	}
@@ -159,8 +168,7 @@ func TestRecordingWithoutPagesStaysBounded(t *testing.T) {
 	require.Len(t, r.Pages, 1)
 	require.Equal(t, PageRef{Count: r.Pages[0].Count, Duration: time.Duration(r.Pages[0].Count) * 4 * time.Second, LostDuration: r.Pages[0].Duration}, r.Pages[0])
 	require.EqualValues(t, 999, r.GetNextSequence())
-	require.Less(t, len(wire.Append(nil, wire.LatestVersion, &o.log)), MaxPendingSize)
-	require.Len(t, o.log.recent, maxRecentCount)
+	require.Less(t, len(wire.Append(nil, o.version, &o.log)), MaxPendingSize)
 
 	// A page that was prepared before the drops changes nothing.
 	o.commit(nil, Change{Kind: ChangePage, Recording: r.ID, Sequence: 1, Page: PageRef{Count: 990, Checksum: 1}})
@@ -168,7 +176,14 @@ func TestRecordingWithoutPagesStaysBounded(t *testing.T) {
 }
 
 func TestListedSegmentsNeverChangeWithoutPages(t *testing.T) {
+	for version, limit := range map[byte]int{MinVersion: MaxPendingSize, HistoryVersion: maxChannelPendingSize} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { testListedSegmentsWithoutPages(t, version, limit) })
+	}
+}
+
+func testListedSegmentsWithoutPages(t *testing.T, version byte, limit int) {
 	o := newOwner(t)
+	o.version = version
 	listSegments := func(id ID) (pages []PageRef, pending []Segment) {
 		listed := o.log.FindRecording(id).SelectListed()
 		return listed.Pages, listed.Pending
@@ -180,14 +195,17 @@ func TestListedSegmentsNeverChangeWithoutPages(t *testing.T) {
 	require.Empty(t, first.SelectListed().Pending)
 	o.commit(nil, Change{Kind: ChangeStored, Recording: first.ID, Sequence: 2})
 	o.takeOver()
-	for range 1000 {
+	for len(o.log.FindRecording(0).Pages) == 0 {
+		o.saveSegment()
+	}
+	for range 100 {
 		o.saveSegment()
 	}
 	pages, pending := listSegments(first.ID)
 	require.Empty(t, pages)
 	require.Equal(t, first.Pending[:2], pending)
 	require.Len(t, o.log.ListRecordings(), 2)
-	require.Less(t, len(wire.Append(nil, wire.LatestVersion, &o.log)), 2*MaxPendingSize)
+	require.Less(t, len(wire.Append(nil, version, &o.log)), 2*limit)
 
 	second := *o.log.FindRecording(0)
 	require.Equal(t, o.log.FindRecording(first.ID).EndSequence, second.FirstSequence)

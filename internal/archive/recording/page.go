@@ -15,6 +15,8 @@ const (
 	MaxPageLength = 900
 	// MinVersion is the format version that recordings need.
 	MinVersion = 4
+	// HistoryVersion is the format version from which the log has a channel's history, its bans and their evidence.
+	HistoryVersion = 5
 )
 
 // ID names a recording, a clip or the evidence of a ban, also after a restore into another cluster. It is never 0.

@@ -8,10 +8,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-// MaxPendingSize bounds a recording's part of a snapshot, in bytes. It is about ten minutes of segments, which have
-// expired by then. Only a recording that can store no page at all reaches it. It then drops its oldest pending
-// segments. If those are listed, it ends instead, and a new recording continues.
-const MaxPendingSize = 64 << 10
+// Bounds on the pending segments in a snapshot, in bytes. At its bound a recording drops its oldest pending segments.
+// If those are listed, it ends instead, and a new recording continues.
+const (
+	// maxChannelPendingSize is for all recordings of a channel together. It holds 4 minutes of the widest ladder at the highest
+	// segment rate, or 3 hours of usual segments. A segment leaves sooner, when it is stored or has expired.
+	maxChannelPendingSize = 2 << 20
+	// MaxPendingSize is for each recording that was started below HistoryVersion.
+	MaxPendingSize = 64 << 10
+)
 
 // Recording is a run of consecutive segments of one window: first those of Pages, then Pending.
 // Its slices are never modified in place, so a copy is a snapshot.
@@ -28,6 +33,12 @@ type Recording struct {
 	Pending []Segment
 	// StoredSequence follows the pending segments whose files are all in the archive or the spool.
 	StoredSequence int64
+	// IsEvidence recordings have the sources before a ban, of all its windows. Window is then the last of those.
+	IsEvidence bool
+	// Ban has the windows of the ban that includes Window. It is empty without one.
+	Ban WindowRange
+
+	sharesLimit bool // maxChannelPendingSize applies, and not MaxPendingSize.
 }
 
 // CodeFields implements wire.Message.
@@ -42,6 +53,11 @@ func (r *Recording) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &r.Pages, (*PageRef).CodeFields)
 	wire.Slice(c, &r.Pending, (*Segment).CodeFields)
 	wire.Int(c, &r.StoredSequence)
+	if c.Version() >= HistoryVersion {
+		wire.Bool(c, &r.IsEvidence)
+		r.Ban.codeFields(c)
+		wire.Bool(c, &r.sharesLimit)
+	}
 }
 
 // GetPendingSequence returns the sequence number that follows the pages.
@@ -60,7 +76,7 @@ func (r *Recording) CountStored() int { return int(max(0, r.StoredSequence-r.Get
 func (r *Recording) SelectListed() Recording {
 	listed := *r
 	listed.Pending = r.Pending[:r.CountStored()]
-	if last := len(r.Pages) - 1; last >= 0 && r.Pages[last].Checksum == 0 && len(r.Pending) > 0 && len(listed.Pending) == 0 {
+	if last := len(r.Pages) - 1; last >= 0 && r.Pages[last].Checksum == 0 && !r.IsIndexed() && len(listed.Pending) == 0 {
 		listed.Pages = r.Pages[:last]
 	}
 	return listed
@@ -83,26 +99,12 @@ func (r *Recording) GetDuration() time.Duration {
 	return duration
 }
 
-// EstimatePendingSize returns what MaxPendingSize bounds.
+// EstimatePendingSize returns at least the size of the encoded Pending.
 func (r *Recording) EstimatePendingSize() (size int) {
 	for index := range r.Pending {
 		size += r.Pending[index].estimateSize()
 	}
 	return size
-}
-
-// collectSegments appends the segments of the window that precede nextSequence.
-func (r *Recording) collectSegments(c *timeline.Channel, nextSequence int64) {
-	if r.EndSequence != 0 {
-		nextSequence = min(nextSequence, r.EndSequence)
-	}
-	for sequence := r.GetNextSequence(); sequence < nextSequence; sequence++ {
-		r.Pending = append(r.Pending, describeSegment(c, sequence))
-		r.Variants = mergeVariants(r.Variants, listVariants(c))
-		for r.EstimatePendingSize() > MaxPendingSize && r.CountStored() == 0 {
-			r.dropOldestPending()
-		}
-	}
 }
 
 func (r *Recording) dropOldestPending() {

@@ -87,6 +87,8 @@ type Segment struct {
 	Revision int64 // The source's Key.Revision, by which it expires.
 	// LiveNames has, for each track with a file, the last path element of its URI in the live playlist.
 	LiveNames []string
+
+	firstWindow timeline.WindowID // As in Log. Only segments of the history have it.
 }
 
 // CodeFields implements wire.Message.
@@ -102,6 +104,40 @@ func (s *Segment) CodeFields(c *wire.Codec) {
 	}
 }
 
+// sourceTracks are those of a segment without its renditions.
+var sourceTracks = []Track{{Name: media.SourceName, Supplier: media.SourceName}}
+
+// codeSources codes consecutive segments without their renditions, each as its difference from the previous one.
+func codeSources(c *wire.Codec, segments *[]Segment) {
+	var previous Segment
+	wire.Slice(c, segments, func(segment *Segment, c *wire.Codec) {
+		s, name := *segment, ""
+		if s.Tracks = sourceTracks; !c.IsDecoding() {
+			name = s.LiveNames[0]
+		}
+		s.codeFields(c, sourceTracks)
+		codeDifference(c, &s.Sequence, previous.Sequence)
+		codeDifference(c, &s.Window, previous.Window)
+		codeDifference(c, &s.firstWindow, s.Window)
+		codeDifference(c, &s.Date, previous.Date+int64(previous.Duration))
+		codeDifference(c, &s.Revision, previous.Revision)
+		wire.Bytes(c, &name)
+		if previous = s; c.IsDecoding() {
+			s.LiveNames = []string{name}
+			*segment = s
+		}
+	})
+}
+
+func codeDifference[T ~int64](c *wire.Codec, value *T, base T) {
+	difference := *value - base
+	wire.Int(c, &difference)
+	*value = base + difference
+}
+
+// estimateSourceSize returns about the size that codeSources gives the segment.
+func (s *Segment) estimateSourceSize() int { return 24 + len(s.LiveNames[0]) }
+
 // estimateSize returns at least the size of the encoded segment.
 func (s *Segment) estimateSize() int {
 	size := 48
@@ -111,7 +147,7 @@ func (s *Segment) estimateSize() int {
 	return size
 }
 
-// describeSegment reads a segment of the window. The source stands in for a rendition that is not committed yet.
+// describeSegment reads a segment of the window.
 func describeSegment(c *timeline.Channel, sequence int64) Segment {
 	source, info, ladder := c.GetListedEntry(sequence, timeline.SourceIndex), c.GetSourceInfo(sequence), c.GetLadder()
 	s := Segment{
@@ -124,11 +160,8 @@ func describeSegment(c *timeline.Channel, sequence int64) Segment {
 	s.Tracks[0], s.LiveNames[0] = Track{Name: media.SourceName, Supplier: media.SourceName}, hls.FormatSegmentName(&source)
 	for rendition := range ladder {
 		name := ladder[rendition].Name
-		s.Tracks[1+rendition], s.LiveNames[1+rendition] = Track{Name: name, Supplier: name, Gap: timeline.GapDeadline}, s.LiveNames[0]
-		if c.IsCommitted(sequence, rendition) {
-			listed := c.GetListedEntry(sequence, rendition)
-			s.Tracks[1+rendition].Gap, s.LiveNames[1+rendition] = listed.Gap, hls.FormatSegmentName(&listed)
-		}
+		listed := c.GetCurrentEntry(sequence, rendition)
+		s.Tracks[1+rendition], s.LiveNames[1+rendition] = Track{Name: name, Supplier: name, Gap: listed.Gap}, hls.FormatSegmentName(&listed)
 	}
 	for index := range s.Tracks {
 		for other, supplier := range s.Tracks {

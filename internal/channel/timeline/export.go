@@ -17,7 +17,15 @@ func (c *Channel) GetSourceInfo(sequence int64) media.SegmentInfo {
 // IsAudioOnly reports whether the variant is a result of DescribeAudio.
 func (v Variant) IsAudioOnly() bool { return v.Format.Width == 0 && v.Format.AudioCodec != "" }
 
-// IsCommitted reports whether a rendition's entry is final. GetListedEntry accepts it then, even before it is listed.
-func (c *Channel) IsCommitted(sequence int64, rendition int) bool {
-	return c.findSegment(sequence).entries[rendition].state == committed
+// GetCurrentEntry returns a rendition's entry once that is committed, even before it is listed. Until then it returns a gap
+// whose fallback is the source, with its preroll.
+func (c *Channel) GetCurrentEntry(sequence int64, rendition int) ListedEntry {
+	s := c.findSegment(sequence)
+	if s.entries[rendition].state == committed {
+		return c.GetListedEntry(sequence, rendition)
+	}
+	listed := c.GetListedEntry(sequence, SourceIndex)
+	listed.Gap, listed.Preroll = GapDeadline, c.listFallbackPreroll(s)
+	listed.NeedsIDR = c.windowID != 0 && (len(listed.Preroll) > 0 || s.Info.Recovers)
+	return listed
 }

@@ -25,7 +25,7 @@ import (
 
 const (
 	recoveryPrefix    = "recoveries/"     // Followed by a random ID. The key's revision is the first of that recovery.
-	latestRecoveryKey = "latest-recovery" // Holds the newest of those keys.
+	latestRecoveryKey = kv.LatestRecoveryKey // Holds the newest of those keys.
 )
 
 // ErrCommitsLost is wrapped, beside kv.ErrUnavailable, by every call once a recovery has dropped a commit that this Store had seen.

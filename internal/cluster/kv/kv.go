@@ -18,6 +18,9 @@ type Entry struct {
 	Revision int64 // Revision of the last modification.
 }
 
+// LatestRecoveryKey is rewritten by each recovery of a Store, which may have dropped commits.
+const LatestRecoveryKey = "latest-recovery"
+
 // Condition holds if Key was last modified at Revision. Revision 0 requires that Key is absent.
 type Condition struct {
 	Key      string

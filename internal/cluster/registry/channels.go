@@ -153,7 +153,8 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string, precondition 
 			d.keyOwners.deleteDrafted(d, record.KeyHash)
 		}
 		stamp := d.createStamp(record.versionStamp, precondition.RequestID)
-		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC(), versionStamp: stamp})
+		settings := ChannelSettings{Name: name, Disabled: record.Disabled} // For IsDeletedDuringBan.
+		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: settings, DeletedAt: time.Now().UTC(), versionStamp: stamp})
 		return stamp.Version, nil
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -43,6 +44,9 @@ func (h *Handler) listArchive(kind catalog.Kind) route {
 			return 0, nil, fmt.Errorf("%w: limit is %.40q, expected 1 to %d", registry.ErrInvalidArgument, query.Get("limit"), archive.MaxListSize)
 		}
 		found, err := h.registry.ReadChannel(r.Context(), r.PathValue("channel"))
+		if id, isDeleted := h.registry.FindDeletedChannel(r.PathValue("channel")); isDeleted && kind == catalog.KindEvidence && errors.Is(err, channel.ErrNotFound) {
+			found.ID, err = id, nil
+		}
 		var page RecordingPage
 		if err == nil {
 			*page.GetList(kind), page.Next, err = h.archive.ListItems(r.Context(), found.ID, kind, query.Get("after"), limit)

@@ -118,6 +118,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	findPart.register(procedures, r.manager)
 	findSource.register(procedures, r.manager)
 	readRecordings.register(procedures, r.manager)
+	cutRecording.register(procedures, r.manager)
 	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
 	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
 }

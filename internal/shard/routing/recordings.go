@@ -9,16 +9,30 @@ import (
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
-var readRecordings = procedure[recording.Query, recording.Reply]{
-	"read-recordings", failoverTimeout,
-	func(query recording.Query) channel.ID { return query.Channel },
-	func(ctx context.Context, m *shard.Manager, query recording.Query) (recording.Reply, error) {
-		confirmation, err := m.Confirm(ctx)
-		if err != nil {
-			return recording.Reply{}, err
-		}
-		return confirmation.ReadRecordings(query)
-	},
+func getQueryChannel(query recording.Query) channel.ID { return query.Channel }
+
+var (
+	readRecordings = procedure[recording.Query, recording.Reply]{
+		"read-recordings", failoverTimeout, getQueryChannel,
+		func(ctx context.Context, m *shard.Manager, query recording.Query) (recording.Reply, error) {
+			return m.ReadRecordings(ctx, query)
+		},
+	}
+	cutRecording = procedure[recording.Query, empty]{
+		"cut-recording", failoverTimeout, getQueryChannel,
+		func(ctx context.Context, m *shard.Manager, query recording.Query) (empty, error) {
+			return empty{}, m.CutRecording(ctx, query)
+		},
+	}
+)
+
+// CutRecording returns once a recording gets no segment that is saved later. Below recording.HistoryVersion it does nothing,
+// because the owner may lack the call.
+func (r *Router) CutRecording(ctx context.Context, id channel.ID, recordingID recording.ID) (err error) {
+	if r.manager.GetFormatVersion() >= recording.HistoryVersion {
+		_, err = cutRecording.call(ctx, r, recording.Query{Channel: id, Recording: recordingID})
+	}
+	return err
 }
 
 // ReadRecordings returns a channel's unfinished recording and its recent segments. They are no older than the call.

@@ -1,0 +1,190 @@
+package virtual
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+func (a *archiveCluster) createLiveClip() archive.Summary {
+	clip, err := a.Admin.CreateClip(a.t.Context(), "news", archive.ClipRequest{DurationSeconds: 30})
+	require.NoError(a.t, err)
+	return clip
+}
+
+func TestShortBanWithdrawsItemsBeforeTheCatalogHasTheMark(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.publishSegments("first", 2)
+		clip := a.createLiveClip()
+		a.endBroadcast("first")
+		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
+		requireStatusEverywhere(a.Cluster, http.StatusOK, ready.PlaylistURL, clip.PlaylistURL)
+		for _, s := range a.Servers {
+			s.Metadata.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
+				for _, transaction := range call.Transactions {
+					if len(transaction.Puts) > 0 && strings.HasPrefix(transaction.Puts[0].Key, "v1/archive/items/") {
+						return kvtest.Fault{DropRequest: true}
+					}
+				}
+				return kvtest.Fault{}
+			})
+		}
+		a.setBan(true)
+		backup, err := a.Admin.CreateBackup(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, 2, strings.Count(string(backup), `"withdrawn":true`))
+		a.setBan(false)
+		for range 8 {
+			requireStatusEverywhere(a.Cluster, http.StatusNotFound, ready.PlaylistURL, clip.PlaylistURL)
+			require.True(t, a.listItems(catalog.KindClip)[0].Withdrawn)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestEvidenceHasTheRetentionAfterItsShardHasMoved(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.publishSegments("first", 22)
+		a.endBroadcast("first")
+		time.Sleep(22 * time.Second) // The window is empty.
+		Drain.Inject(a.Cluster, a.findOwner())
+		time.Sleep(3 * time.Second)
+		a.setBan(true)
+		evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
+		require.True(t, strings.Join(a.saved, "") == a.exportSource(evidence.ID), "evidence has %v s, expected 88", evidence.DurationSeconds)
+	})
+}
+
+func TestMassBanWithASlowArchiveKeepsAllEvidence(t *testing.T) {
+	t.Parallel()
+	const channelCount, segmentCount = 6, 34
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		var group sync.WaitGroup
+		for index := range channelCount {
+			name := fmt.Sprint("banned-", index)
+			publisher := &archiveCluster{Cluster: a.Cluster, channelName: name, streamKey: createChannel(a.Cluster, name)}
+			group.Go(func() { publisher.publishSegments("first", segmentCount) })
+		}
+		group.Wait()
+		a.s3.Latency.Store(int64(2 * time.Second))
+		for index := range channelCount {
+			_, err := a.Admin.PutChannel(t.Context(), fmt.Sprint("banned-", index), registry.ChannelUpdate{Disabled: new(true)})
+			require.NoError(t, err)
+		}
+		for index := range channelCount {
+			evidence := (&archiveCluster{Cluster: a.Cluster, channelName: fmt.Sprint("banned-", index)}).waitUntilReady(catalog.KindEvidence, 1)[0]
+			require.GreaterOrEqual(t, evidence.DurationSeconds, 120.0)
+			require.Zero(t, evidence.GapSeconds)
+		}
+	})
+}
+
+func TestEvidenceOutlastsTheDeletionOfItsChannel(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"at once": 0, "during the copy": 1500 * time.Millisecond, "later": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+				a.publishSegments("first", 3)
+				a.s3.Latency.Store(int64(2 * time.Second))
+				a.setBan(true)
+				time.Sleep(delay)
+				require.NoError(t, a.Admin.DeleteChannel(t.Context(), "news"))
+				evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
+				time.Sleep(65 * time.Second) // The controller marks the items of deleted channels.
+				require.Equal(t, []archive.Summary{evidence}, a.listItems(catalog.KindEvidence))
+				require.True(t, strings.Join(a.saved, "") == a.exportSource(evidence.ID), "export has other bytes")
+
+				require.NoError(t, a.Admin.DeleteRecording(t.Context(), evidence.ID))
+				_, err := a.Admin.GetRecording(t.Context(), evidence.ID)
+				require.Equal(t, http.StatusNotFound, httpapi.GetErrorStatus(err))
+			})
+		})
+	}
+}
+
+func TestSegmentAfterADeletionStartsAnotherRecording(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.publishSegments("first", 2)
+		require.NoError(t, a.Admin.DeleteRecording(t.Context(), a.listItems(catalog.KindRecording)[0].ID))
+		a.publishSegments("second", 2)
+		a.endBroadcast("second")
+		clip := a.createLiveClip()
+		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
+		a.requireSources(ready, a.saved[2:])
+
+		lateClip := a.createLiveClip()
+		require.Equal(t, []string{ready.ID, ready.ID}, []string{clip.Recording, lateClip.Recording})
+		require.NoError(t, a.Admin.DeleteRecording(t.Context(), ready.ID))
+		require.Empty(t, a.listItems(catalog.KindClip))
+	})
+}
+
+func TestRecordingContinuesUnderAnotherIDAfterARecovery(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		finish := a.startBroadcast("first", 8)
+		time.Sleep(15 * time.Second)
+		owner := a.findOwner()
+		owner.LosePower()
+		for _, s := range a.Servers {
+			if s != owner {
+				_, _, err := s.Metadata.Commit(t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: kv.LatestRecoveryKey, Value: []byte("1")}}})
+				require.NoError(t, err)
+				break
+			}
+		}
+		finish()
+		items := a.waitUntilReady(catalog.KindRecording, 2)
+		a.requireSources(items[1], a.saved[:3])
+		a.requireSources(items[0], a.saved[3:])
+	})
+}
+
+func TestRecordingWithPagesInTheArchivePlaysDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		finish := a.startBroadcast("first", 16)
+		time.Sleep(40 * time.Second)
+		Drain.Inject(a.Cluster, a.findOwner())()
+		time.Sleep(10 * time.Second)
+		a.s3.IsRefusing.Store(true)
+		time.Sleep(8 * time.Second)
+		requireStatusEverywhere(a.Cluster, http.StatusOK, getTrackPath(a.listItems(catalog.KindRecording)[0], "source"))
+		finish()
+	})
+}
+
+func TestLostRecordingsLeaveTheLogDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{Configure: func(c *config.Config) { c.Retention, c.Archive.SpoolLimit = time.Second, 1<<10 }}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.s3.IsRefusing.Store(true)
+		a.startBroadcast("first", 3)()
+		time.Sleep(80 * time.Second)
+		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
+		require.Equal(t, []float64{12, 12}, []float64{ready.DurationSeconds, ready.GapSeconds})
+		_, metrics := a.FetchURL(a.findOwner().URL+"/metrics", time.Second)
+		require.Contains(t, metrics, "\nsparecast_archive_lost_segments_total 3\n")
+	})
+}
