@@ -11,6 +11,8 @@ const (
 	MaxFrameRate = 240
 	// DefaultFrameRate applies where neither timestamps nor the SPS give one.
 	DefaultFrameRate = 30
+	// PaddingTicks is the duration of a padding frame, which repeats the last picture of a part or segment.
+	PaddingTicks = TicksPerSecond / 10_000
 )
 
 var standardFrameRates = []float64{10, 12, 15, 20, 23.976, 24, 25, 29.97, 30, 48, 50, 59.94, 60, 90, 100, 119.88, 120, 144, 240}
@@ -23,7 +25,7 @@ func EstimateFrameRate(frames []Sample) float64 {
 	const maxRunLength = 17 // 16 B-frames and the frame that is presented after them.
 	steps := make([]int64, 0, len(frames))
 	for index := 1; index < len(frames); index++ {
-		if step := frames[index].DTS - frames[index-1].DTS; step > 0 {
+		if step := frames[index].DTS - frames[index-1].DTS; step > PaddingTicks {
 			steps = append(steps, step)
 		}
 	}

@@ -28,7 +28,7 @@ type audioTrack struct {
 }
 
 func (a *audioTrack) push(frame media.Sample, arrival frameArrival) {
-	queued := queuedFrame{Sample: media.Sample{PTS: frame.PTS, DTS: frame.PTS}, arrival: arrival}
+	queued := queuedFrame{Sample: media.Sample{PTS: frame.PTS, DTS: frame.PTS}, arrival: arrival, startsTrack: !a.hasFrames}
 	if a.hasFrames {
 		queued.inputStep = media.UnwrapTimestamp(frame.PTS-a.inputEnd, 0)
 	}
@@ -77,6 +77,9 @@ func (a *audioTrack) mapNextFrame(reference int64) {
 // mapAudio moves the audio frames that start before endPTS to the timeline. It reports whether a later one has arrived.
 func (s *Segmenter) mapAudio(endPTS int64, isFinal bool) (isComplete bool) {
 	for audio := &s.audio; audio.mappedCount < len(audio.frames); audio.mapNextFrame(endPTS) {
+		if frame := audio.frames[audio.mappedCount]; !isFinal && s.mayPrecedeVideoStep(frame) {
+			return audio.getTime(frame, endPTS) >= endPTS
+		}
 		if !s.decideAudioStep(&audio.frames[audio.mappedCount], isFinal) {
 			return false
 		}
@@ -85,6 +88,18 @@ func (s *Segmenter) mapAudio(endPTS int64, isFinal bool) (isComplete bool) {
 		}
 	}
 	return false
+}
+
+// mayPrecedeVideoStep reports whether frame starts or resumes the audio in the past, and the video may still step back to
+// its clock. A frame that is only late stops waiting before its segment could time out.
+func (s *Segmenter) mayPrecedeVideoStep(frame queuedFrame) bool {
+	if !frame.startsTrack && frame.arrival.absenceTicks == 0 {
+		return false
+	}
+	now, horizon, arrivalTime := s.clock.getTime(), s.getVideoHorizon(), frame.arrival.videoTime
+	pts := s.audio.getTime(frame, now)
+	isBacklog := s.audio.getArrivedEnd()-pts > horizon-arrivalTime+maxJumpSpread
+	return pts < arrivalTime-maxJitter && now <= arrivalTime+maxJumpSpread && !isBacklog && (horizon-pts < maxTrackSkew || pts < arrivalTime-maxTrackSkew)
 }
 
 // decideAudioStep changes the audio's offset if the first unmapped frame proves that its clock has left the video's.

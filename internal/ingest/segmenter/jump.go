@@ -78,7 +78,7 @@ func (s *Segmenter) decideVideoStep(frame *queuedFrame, dts int64, kind stepKind
 			return 0, true // The gap is kept, and the audio's step is decided when the video has passed it.
 		case kind == stepForward && audioFrame.inputStep < -maxAudioDelay, kind == stepForward && pts+aac.GetAudioTicks(audioFrame.Data) > gapEnd:
 			return s.removeCommonGaps(gapStart, gapEnd), true
-		case kind == stepBackward && audioFrame.inputStep < -maxJitter && getDistance(pts, dts) <= maxTrackSkew:
+		case kind == stepBackward && (audioFrame.inputStep < -maxJitter && getDistance(pts, dts) <= maxTrackSkew || startsOnClock(audioFrame, pts, videoEnd-dts)):
 			offset := audio.offset
 			for range index {
 				if gap := audio.getTime(audio.frames[audio.mappedCount], videoEnd) - max(audio.end, videoEnd); gap > maxTrackSkew {
@@ -109,6 +109,16 @@ func (s *Segmenter) decideVideoStep(frame *queuedFrame, dts int64, kind stepKind
 	shift = resumeTime - dts
 	audio.offset, s.loneStep = audio.offset+shift, offsetChange{video: shift, audio: shift}
 	return shift, true
+}
+
+// startsOnClock reports whether an audio frame starts or resumes its track on the clock of a video that has stepped back by
+// backTicks. pts is its time on the former clock. A track that was absent at the step has no step of its own to show that.
+func startsOnClock(frame queuedFrame, pts, backTicks int64) bool {
+	formerDistance, distance := getDistance(pts, frame.arrival.videoTime), getDistance(pts+backTicks, frame.arrival.videoTime)
+	if frame.startsTrack { // Nothing has shown a second clock yet.
+		return distance < formerDistance+maxJumpSpread
+	}
+	return frame.arrival.absenceTicks > 0 && distance < min(formerDistance, maxJumpSpread)
 }
 
 // chooseOffset returns the offset of a track that has stepped alone. That is the estimate, unless the track has

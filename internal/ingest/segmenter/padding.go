@@ -10,9 +10,7 @@ import (
 
 // hls.js assumes that the DTS step to the next segment equals the last one inside a segment, and moves the next frames
 // by the difference: a gap near the end freezes the picture for as long again. So such a segment ends with padding:
-// repetitions of its last picture, paddingTicks apart. See journal/bugs/short-stills-in-b-frames.md.
-
-const paddingTicks = second / 10_000
+// repetitions of its last picture, media.PaddingTicks apart. See journal/bugs/short-stills-in-b-frames.md.
 
 // countPaddingFrames returns a number of frames at frameRate that holds two of each rendition, which may omit frames.
 func countPaddingFrames(frameRate float64) int {
@@ -66,7 +64,7 @@ func (s *Segmenter) padOldestCut(video []media.Sample, pictures []h264.Picture, 
 		return video, pictures
 	}
 	shown, nextPTS := s.findLastPicture(c)
-	last, parameters, duration := video[len(video)-1], frames[len(frames)-1].parameters, int64(count)*paddingTicks
+	last, parameters, duration := video[len(video)-1], frames[len(frames)-1].parameters, int64(count)*media.PaddingTicks
 	dts, pts := c.endDTS+dtsOffset-duration, nextPTS+ptsOffset-duration
 	if dts <= last.DTS || pts-duration <= max(shown.PTS+ptsOffset, slices.MaxFunc(video, media.ComparePTS).PTS) || pts < dts {
 		return video, pictures
@@ -74,7 +72,7 @@ func (s *Segmenter) padOldestCut(video []media.Sample, pictures []h264.Picture, 
 	data, picture := h264.RepeatPicture(parameters.annexB, last.Data, pictures[len(video)-1], shown.picture)
 	padding := slices.Repeat([]media.Sample{{Data: slices.Concat(accessUnitDelimiter, data)}}, count)
 	for index := range padding {
-		padding[index].PTS, padding[index].DTS = pts+int64(index)*paddingTicks, dts+int64(index)*paddingTicks
+		padding[index].PTS, padding[index].DTS = pts+int64(index)*media.PaddingTicks, dts+int64(index)*media.PaddingTicks
 	}
 	// The step to the padding is limited like that to a next segment.
 	video, pictures = limitDTSSteps(video, padding[:1], pictures, parameters)

@@ -63,6 +63,7 @@ func TestPartsKeepTheInvariantsOfSegments(t *testing.T) {
 		"announced still":      TestSegmentsContinueThroughAStillScreenThatAPTSAnnounces,
 		"still in B-frames":    TestSegmentsContinueThroughAStillScreenInsideARunOfBFrames,
 		"random publishers":    TestRandomPublishersStayInSync,
+		"silent intro":         TestClockThatRestartsAfterASilenceKeepsTheSound,
 		"33 bits":              TestOutputClockPasses33Bits,
 		"timestamp scripts": func(t *testing.T) {
 			random, script := rand.NewChaCha8([32]byte{1}), make([]byte, 300)
@@ -185,6 +186,52 @@ func TestPartsStayWithinTheirTargetThroughDroppedFrames(t *testing.T) {
 		require.NotEmpty(t, segment.Parts)
 		for _, part := range segment.Parts {
 			require.LessOrEqual(t, part.Duration, media.PartTargetDuration+time.Microsecond)
+		}
+	}
+}
+
+// Screen capture sends few frames while little moves. See journal/bugs/padding-inflates-frame-rate.md.
+func TestPartsOfASlowPassageHaveNoHigherFrameRateThanTheSource(t *testing.T) {
+	for _, slowStep := range []int64{3, 5, 8, 10, 15, 20, 30} {
+		for _, runLength := range []int{1, 2, 4} {
+			for _, slowStart := range []int64{240, 270, 283} {
+				t.Run(fmt.Sprint("every ", slowStep, " frames from ", slowStart, ", runs of ", runLength), func(t *testing.T) {
+					var times []int64
+					for index := range int64(26 * 30) {
+						if index < slowStart || index >= slowStart+240 || index%slowStep == 0 || index%60 == 0 {
+							times = append(times, (index+2)*frameTicks)
+						}
+					}
+					checked, audioPTS := newCheckedSegmenter(t), int64(0)
+					isKeyframe := func(index int) bool { return index == len(times) || times[index]/frameTicks%60 == 2 }
+					for index, runStart, runEnd := 0, 0, 0; index < len(times); index++ {
+						displayIndex, dts := index-1, times[0]-frameTicks
+						if index == runEnd {
+							for runStart, runEnd = index, index+1; !isKeyframe(runStart) && !isKeyframe(runEnd) && runEnd-runStart < runLength; {
+								runEnd++
+							}
+							displayIndex = runEnd - 1
+						}
+						if runLength == 1 {
+							dts = times[index]
+						} else if index > 0 {
+							dts = times[index-1]
+						}
+						require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(times[displayIndex], dts, isKeyframe(displayIndex), 20)))
+						for ; audioPTS < dts; audioPTS += mpegtstest.AudioFrameTicks {
+							require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, audioPTS, 20)))
+						}
+						require.Less(t, checked.open.Info.FrameRate, 33.0, "open segment at frame %d", index)
+					}
+					require.NoError(t, checked.Flush())
+					for index, segment := range checked.segments {
+						require.Less(t, segment.Info.FrameRate, 33.0, "segment %d", index)
+						inspection, err := mpegts.Inspect(segment.Data, segment.Info.Duration)
+						require.NoError(t, err)
+						require.Less(t, inspection.Info.FrameRate, 33.0, "segment %d, as a server measures it for push", index)
+					}
+				})
+			}
 		}
 	}
 }

@@ -16,6 +16,8 @@ type queuedFrame struct {
 	// inputStep is, for audio, the input PTS minus the end of the previous frame. For video it is the
 	// result of measureInputStep.
 	inputStep int64
+	// startsTrack is set in the first audio frame, which has no inputStep.
+	startsTrack bool
 
 	// Video only.
 	picture       h264.Picture
