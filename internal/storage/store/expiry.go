@@ -58,17 +58,18 @@ func (s *Store) runExpiry() {
 	}
 }
 
-// expireEntries removes file's expired entries from the index, up to the first live one, and makes
+// expireEntries removes file's expired entries from the index, up to the first live one that has no later copy, and makes
 // the file a spare once it has neither entries nor users.
 func (s *Store) expireEntries(file *logFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; file.expiredCount < len(file.entries); file.expiredCount++ {
 		e := &file.entries[file.expiredCount]
-		if !s.IsExpired(e.Key) {
+		at, isIndexed := s.index[e.Nonce]
+		isReplaced := isIndexed && at != location{file.id.sequence, file.expiredCount}
+		if !isReplaced && !s.IsExpired(e.Key) {
 			return
-		}
-		if at, found := s.index[e.Nonce]; found && at == (location{file.id.sequence, file.expiredCount}) {
+		} else if !isReplaced {
 			delete(s.index, e.Nonce)
 		}
 	}

@@ -122,6 +122,9 @@ func (s *Store) sealFile(tail *logTail) {
 	if tail.file = nil; file == nil {
 		return
 	}
+	s.mutex.Lock()
+	file.isSealed = true
+	s.mutex.Unlock()
 	s.background.Go(func() {
 		if len(file.entries) > 0 {
 			s.writeSummary(file, offset)

@@ -38,7 +38,7 @@ func (s *Store) recoverFiles() (sequence uint64, err error) {
 		}
 		sequence = id.sequence
 		group.Go(func() error {
-			file := &logFile{id: id}
+			file := &logFile{id: id, isSealed: true}
 			switch err := s.recoverFile(file); {
 			case err == nil:
 				files[index] = file

@@ -98,7 +98,7 @@ func (s *Store) selectFileSize(request *putRequest) (int64, error) {
 		return 0, err
 	}
 	capacity, freeBytes := s.status.DiskBytes+available, available+s.sumSpareBytes()
-	if request.isRepair {
+	if request.isRepair && !request.isMove {
 		freeBytes = max(0, freeBytes-capacity/10)
 	}
 	minSize := computeMinFileSize(request.ref.Size)

@@ -83,9 +83,10 @@ type logFile struct {
 	id      fileID
 	size    int64   // Its part of Status.DiskBytes.
 	entries []entry // Durable; append-only.
-	// expiredCount entries at the start of entries are below their floors and out of the index.
+	// expiredCount entries at the start of entries are out of the index: below their floors, or replaced by a later copy.
 	expiredCount int
-	userCount    int // Readers, and the writer until the file is sealed.
+	userCount    int  // Readers, and the writer until the file is sealed.
+	isSealed     bool // It gets no further entries.
 	spareSince   time.Time
 }
 
@@ -149,6 +150,7 @@ func Open(options Options) (*Store, error) {
 	s.measureFilesystem()
 	s.background.Go(w.run)
 	s.background.Go(s.runExpiry)
+	s.background.Go(s.runCompaction)
 	return s, nil
 }
 
@@ -255,6 +257,10 @@ func (s *Store) SelectObjects(isSelected func(*object.Ref) bool) (refs []object.
 
 // Get reads an object from disk and verifies it. A corrupt copy is dropped, so that Put can replace it.
 func (s *Store) Get(ref object.Ref) (*buffer.Buffer, error) {
+	return s.readObject(ref, func(file *logFile, e entry) { s.dropEntry(file, e) })
+}
+
+func (s *Store) readObject(ref object.Ref, handleCorruption func(*logFile, entry)) (*buffer.Buffer, error) {
 	s.mutex.Lock()
 	file, e := s.findEntry(ref)
 	if s.closed {
@@ -285,7 +291,7 @@ func (s *Store) Get(ref object.Ref) (*buffer.Buffer, error) {
 	}
 	if object.ComputeChecksum(content.Bytes()) != e.Checksum {
 		content.Release()
-		s.dropEntry(file, e)
+		handleCorruption(file, e)
 		return nil, fmt.Errorf("%w: file %s, offset %d", ErrCorrupt, file.id, e.offset)
 	}
 	return content, nil

@@ -42,15 +42,21 @@ type putRequest struct {
 	done    func(error)
 	// isRepair selects the log file; see writer.
 	isRepair bool
+	// isMove marks a repair that replaces an intact copy, in order to free its file.
+	isMove bool
 }
 
 // Put stores content, which is pooled and has been verified against ref, and does not wait. It calls
 // done exactly once, with nil only if the object is durable. done must not block. cancel ends the put
 // with context.Canceled, unless its batch has begun.
 func (s *Store) Put(ref object.Ref, content *buffer.Buffer, level priority.Level, done func(error)) (cancel func()) {
-	item, err := s.enqueue(&putRequest{ref, content, done, level >= RepairLevel}, level)
+	return s.submitRequest(&putRequest{ref: ref, content: content, done: done, isRepair: level >= RepairLevel}, level)
+}
+
+func (s *Store) submitRequest(request *putRequest, level priority.Level) (cancel func()) {
+	item, err := s.enqueue(request, level)
 	if item == nil {
-		done(err)
+		request.done(err)
 		return func() {}
 	}
 	notify.Send(s.writeReady)
@@ -77,7 +83,7 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 		return nil, ErrClosed
 	case s.IsExpired(ref.Key):
 		return nil, ErrExpired
-	case file != nil && !s.isFailing():
+	case file != nil && !s.isFailing() && !request.isMove:
 		return nil, nil
 	case request.isRepair && s.stalls.isStalled(): // Unlike a write, a repair has no hedge.
 		return nil, ErrStalled
@@ -86,7 +92,7 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 	case s.queuedBytes >= s.options.MaxQueuedBytes, level > priority.Highest && s.queuedBytes >= s.options.MaxQueuedBytes/2:
 		return nil, ErrBusy
 	}
-	if file != nil {
+	if file != nil && !request.isMove { // After a move, Open may use either copy.
 		s.replacedSequence = max(s.replacedSequence, file.id.sequence)
 	}
 	request.content.Retain()
@@ -172,7 +178,7 @@ func (w *writer) commitRequests(requests []*putRequest) {
 	s, isRepaired := w.store, map[object.Key]bool{}
 	var duplicates []*putRequest
 	requests = slices.DeleteFunc(requests, func(r *putRequest) bool {
-		isDuplicate := r.isRepair && (isRepaired[r.ref.Key] || s.hasSafeCopy(r.ref))
+		isDuplicate := r.isRepair && !r.isMove && (isRepaired[r.ref.Key] || s.hasSafeCopy(r.ref))
 		if isDuplicate {
 			duplicates = append(duplicates, r)
 		} else if r.isRepair {
