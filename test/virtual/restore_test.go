@@ -65,7 +65,7 @@ func TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook(t *testing.T) {
 	var recorded archive.Summary
 	var saved []string
 	s3 := new(s3test.Memory)
-	testWithBucket(t, Options{Configure: func(c *config.Config) { c.Archive.RetentionDays, c.Secrets.WebhookSecretFile = 0, secretFile }}, s3, func(t *testing.T, a *archiveCluster) {
+	testWithBucket(t, Options{Configure: func(c *config.Config) { c.Archive.RetentionDays, c.Secrets.WebhookSecretFile = 0, secretFile }}, s3, func(_ *testing.T, a *archiveCluster) {
 		a.setRecord(true)
 		a.startBroadcast("first", 2)()
 		recorded, saved = a.waitUntilReady(catalog.KindRecording, 1)[0], a.saved
