@@ -58,7 +58,7 @@ paths:
       operationId: putChannel
       tags: [channels]
       summary: Create or update a channel
-      description: Lifting a ban, changing the key and creating a deleted channel again need a precondition (428).
+      description: Lifting a ban, making a signed channel or its saved media public, changing the key and creating a deleted channel again need a precondition (428).
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
         - {name: If-None-Match, in: header, description: Answers 412 if the channel exists., schema: {type: string, enum: ["*"]}}
@@ -79,7 +79,8 @@ paths:
                 protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition. 409 during an upgrade from 0.2.}
                 latency_mode: {type: string, enum: [standard, low, default], description: "From the next broadcast on, but one that continues playlists with parts keeps `low`. `default` follows the servers' setting, as a new channel does."}
                 record: {type: boolean, description: "Records each broadcast. 409 without `archive.url`."}
-                playback_policy: {type: string, enum: [public, signed], description: "A signed channel's media needs a playback token."}
+                playback_policy: {type: string, enum: [public, signed], description: "A signed channel's media needs a playback token. What it saves keeps needing one after it becomes public."}
+                open_saved_media: {type: boolean, description: "Makes public all that the channel has saved while it was signed. 400 unless the channel is or becomes public."}
                 ladder: {type: string, description: "A ladder's name or `default`, from the next broadcast on. 400 if it does not exist."}
                 max_bitrate: {type: integer, minimum: 0, maximum: 1000000000, description: "Bits per second: at least 100000, or 0 for no limit. A segment that exceeds it by more than a tenth plus one second's bits gets 413, or ends its stream with the reason in `last_disconnect`. A stream keeps the value of its start."}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
@@ -616,6 +617,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/channel"}]
     get:
       operationId: getCacheScope
+      parameters: [{name: recording, in: query, description: "The ID after `r~` in the viewer's path. The scope is `none` unless the viewer may play that recording or clip.", schema: {type: string}}]
       tags: [playback]
       summary: Check a viewer's token for an edge cache
       description: >-
@@ -627,7 +629,10 @@ paths:
           description: "The answer, which may be cached as its `Cache-Control` says."
           headers:
             Sparecast-Cache-Scope:
-              description: "16 hex digits for a valid token, and for a public channel after a ban or a recreation; they change with each. `public`: remove the token. `none`: pass the request on, and use no cached response."
+              description: "16 hex digits, which change whenever cached media must be hidden. `none`: pass the request on, and use no cached response."
+              schema: {type: string}
+            Sparecast-Anonymous:
+              description: "Present if the scope is that of viewers without a valid token. Remove the token from the request."
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /hls/:
@@ -1051,6 +1056,7 @@ paths:
       tags: [cluster]
       summary: Override keys of the configuration on all servers
       description: >-
+        A change of `allow_direct_playback` to anything but false needs a precondition (428).
         An absent key keeps its value, and the string `default`, for a key of any type, restores that of the servers' configuration. A key may also be dotted, as `webhook.url`.
         Backups hold the overrides in clear, so a `webhook.url` with a user or a query gets 400; it belongs in the configuration.
         Servers apply a change at once. For `encoder.ffmpeg` and `encoder.synthetic`, workers reconnect, about 2% of them each second. 409 during an upgrade from 0.3.
@@ -1533,6 +1539,7 @@ components:
                 items: {type: object, properties: {count: {type: integer}, duration_ns: {type: integer}, lost_duration_ns: {type: integer}, checksum: {type: string}}}
               has_mp4: {type: boolean}
               withdrawn: {type: boolean}
+              signed: {type: boolean, description: It needs a playback token also in a public channel.}
               date_ns: {type: string}
               written_at_ns: {type: string}
     RenditionCounts:
@@ -1607,6 +1614,7 @@ components:
                   zone: {type: string}
                   state: {type: string, enum: [unreachable, stopped, starting, running]}
                   role: {type: string, enum: [leader, follower, learner, lagging]}
+                  expiring_certificates: {type: array, items: {type: object}, description: "As for a server. Only for one with `metadata_only`."}
                   error: {type: string}
         verification:
           type: object

@@ -39,7 +39,7 @@ func (s *server) requireOriginCredential(next http.HandlerFunc) http.HandlerFunc
 	requireOperator := s.requireOperator(next)
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch token := httpapi.GetBearerToken(r); {
-		case s.getSettings().AllowDirectPlayback || s.acceptsOriginSecret(r.Header.Get(originSecretHeader)) || s.acceptsOriginSecret(token):
+		case s.acceptsOriginSecret(r.Header.Get(originSecretHeader)) || s.acceptsOriginSecret(token):
 			next(w, r)
 		case token != "":
 			requireOperator(w, r)
@@ -61,18 +61,23 @@ func (s *server) guardMetrics(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// playbackRouter makes its routes require an origin credential or the playback cookie.
+// playbackRouter makes its routes require an origin credential or the playback cookie, unless allow_direct_playback is set.
 type playbackRouter struct {
 	httpapi.Router
 	server *server
 }
 
 func (p playbackRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
-	requireCredential := p.server.requireOriginCredential(handler)
+	s := p.server
+	requireCredential := s.requireOriginCredential(handler)
 	p.Router.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if p.server.secrets.OriginSecret == "" || p.server.hasPlaybackCookie(r) {
+		isLoaded := s.registry.IsLoaded() // Before that, the settings lack their overrides.
+		switch {
+		case s.secrets.OriginSecret == "" || s.hasPlaybackCookie(r) || isLoaded && s.getSettings().AllowDirectPlayback:
 			handler(w, r)
-		} else {
+		case !isLoaded && r.Header[originSecretHeader] == nil && httpapi.GetBearerToken(r) == "":
+			httpapi.WriteError(w, http.StatusServiceUnavailable, errors.New("server is starting, and does not know allow_direct_playback yet"))
+		default:
 			requireCredential(w, r)
 		}
 	})

@@ -10,15 +10,21 @@ import (
 
 // findSettingConflicts compares the cluster-wide settings in reports, whose indexes are those of servers. A server
 // that differs is reported rather than refused, because a rolling restart changes a setting on one server at a time.
-func findSettingConflicts(servers []admin.ServerStatus, reports []serverReport) (conflicts []admin.SettingConflict) {
+func findSettingConflicts(servers []admin.ServerStatus, reports []serverReport, witnessReports map[string]serverReport) (conflicts []admin.SettingConflict) {
 	serversByKey := map[string]map[string][]string{}
-	for index, report := range reports {
+	addReport := func(name string, report serverReport) {
 		for key, value := range report.Settings {
 			if serversByKey[key] == nil {
 				serversByKey[key] = map[string][]string{}
 			}
-			serversByKey[key][value] = append(serversByKey[key][value], servers[index].Name)
+			serversByKey[key][value] = append(serversByKey[key][value], name)
 		}
+	}
+	for index, report := range reports {
+		addReport(servers[index].Name, report)
+	}
+	for _, name := range slices.Sorted(maps.Keys(witnessReports)) {
+		addReport(name, witnessReports[name])
 	}
 	for _, key := range slices.Sorted(maps.Keys(serversByKey)) {
 		if len(serversByKey[key]) > 1 {

@@ -1,15 +1,19 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -30,6 +34,27 @@ func (s *server) newMetadataOnlyHandler() http.Handler {
 		httpapi.WriteError(w, http.StatusServiceUnavailable, errMetadataOnly)
 	})
 	return mux
+}
+
+// collectWitnessReports returns the reports of the running servers with metadata_only, by name. No view has those.
+func (s *server) collectWitnessReports(ctx context.Context, view *cluster.View) map[string]serverReport {
+	peerURLs, reports := s.listPeerURLs(nil), map[string]serverReport{}
+	for _, member := range s.metadata.GetStatus().Members {
+		if registered, _ := view.FindServer(cluster.ComputeServerID(member.Name)); registered.IsLive() || member.State == etcd.StateUnreachable {
+			delete(peerURLs, member.Name)
+		}
+	}
+	var mutex sync.Mutex
+	_ = checkEachServer(ctx, peerURLs, func(ctx context.Context, name, peerURL string) error {
+		// The member's state shows a failure.
+		if report, err := getServerReport.Call(ctx, s.peerClient, peerURL, struct{}{}); err == nil && report.IsWitness {
+			mutex.Lock()
+			defer mutex.Unlock()
+			reports[name] = report
+		}
+		return nil
+	})
+	return reports
 }
 
 func newMetricsHandler(gatherer prometheus.Gatherer) http.Handler {

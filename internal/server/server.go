@@ -187,12 +187,12 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.addresses.Run)
 	s.runTask(s.health.Run)
 	s.runTask(s.followDrains)
+	s.runTask(s.registry.Run)
 	if s.config.MetadataOnly { // Without a registration it gets no work, and its routes answer 503.
 		s.runTask(s.upgradeFormat)
 		s.logger.Info("server started with only its etcd member")
 		return nil
 	}
-	s.runTask(s.registry.Run)
 	if err := s.registry.WaitUntilLoaded(ctx); err != nil {
 		return fmt.Errorf("load the registry: %w", err)
 	}

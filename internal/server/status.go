@@ -35,6 +35,7 @@ type serverReport struct {
 	Settings        map[string]string // The cluster-wide ones; nil from a server of release 0.3.
 	Verifiers       []string          // As from Dispatcher.ListVerifiers; nil only from a server of an earlier release.
 	Disputes        []verification.Dispute
+	IsWitness       bool // Set once a server with metadata_only has loaded the settings.
 }
 
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
@@ -42,6 +43,7 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
+		IsWitness:  s.config.MetadataOnly && s.registry.IsLoaded(),
 		Bottleneck: string(s.getBottleneck()), Certificates: s.tls.listExpiringCertificates(), Settings: s.getSettings().DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
@@ -62,7 +64,11 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	load := s.controller.GetStatus()
 	shardCount := s.shards.CountShards() // It only grows, so a later list lacks none of these.
 	ladders := s.mergeLadders()
+	var witnessReports map[string]serverReport
+	var group sync.WaitGroup
+	group.Go(func() { witnessReports = s.collectWitnessReports(ctx, view) })
 	servers, reports := s.collectServerStatuses(ctx, view, ladders)
+	group.Wait()
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: shardCount, Channels: s.registry.CountChannels(),
@@ -70,7 +76,10 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: servers, Renditions: s.convertOutcomes(ladders, shard.Statistics{}), Pools: []admin.PoolStatus{},
 	}
-	status.SettingConflicts = findSettingConflicts(servers, reports)
+	for index, member := range status.Metadata.Members {
+		status.Metadata.Members[index].ExpiringCertificates = witnessReports[member.Name].Certificates
+	}
+	status.SettingConflicts = findSettingConflicts(servers, reports, witnessReports)
 	s.recordSettingConflicts(status.SettingConflicts)
 	status.Verification = describeVerification(load, reports)
 	if s.isStarted.Load() {

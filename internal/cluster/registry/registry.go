@@ -136,6 +136,16 @@ func (r *Registry) Run(ctx context.Context) {
 // WaitUntilLoaded returns once the mirror is complete and the initial tokens are stored.
 func (r *Registry) WaitUntilLoaded(ctx context.Context) error { return waitForSignal(ctx, r.loaded) }
 
+// IsLoaded reports whether WaitUntilLoaded would return at once.
+func (r *Registry) IsLoaded() bool {
+	select {
+	case <-r.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
 // waitForSignal wraps kv.ErrUnavailable if ctx ends first, because every signal depends on the store.
 func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	select {

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,6 +14,9 @@ const DefaultSetting = "default"
 // RetentionDaysKey is the setting that a backup carries also without an override.
 const RetentionDaysKey = "archive.retention_days"
 
+// directPlaybackKey is the setting that can loosen access.
+const directPlaybackKey = "allow_direct_playback"
+
 // settingsName is the only record of its collection, so one version covers all keys.
 const settingsName = "of the cluster"
 
@@ -23,6 +27,12 @@ func (Settings) getName() string { return settingsName }
 
 // validate leaves the keys to Options.ValidateSettings.
 func (Settings) validate() error { return nil }
+
+// MayLoosenAccess reports whether an update allows direct playback, or leaves that to each server's configuration.
+func (s Settings) MayLoosenAccess() bool {
+	value, isSet := s[directPlaybackKey]
+	return isSet && value != "false"
+}
 
 // GetSettings returns the mirrored settings and their version. The caller must not change them.
 func (r *Registry) GetSettings() Versioned[Settings] {
@@ -46,7 +56,7 @@ func (r *Registry) checkSettings(settings Settings) error {
 	return r.checkFormat("a change of the settings")
 }
 
-// UpdateSettings changes the keys of update, and keeps the others.
+// UpdateSettings changes the keys of update, and keeps the others. An update that can allow direct playback needs a precondition.
 func (r *Registry) UpdateSettings(ctx context.Context, update Settings, precondition Precondition) (Versioned[Settings], error) {
 	if err := r.checkSettings(update); err != nil {
 		return Versioned[Settings]{}, err
@@ -54,8 +64,12 @@ func (r *Registry) UpdateSettings(ctx context.Context, update Settings, precondi
 	precondition.RequiresPresence = false // The settings exist before their record.
 	return commitWrite(ctx, r, 1, func(d *draft) (Versioned[Settings], error) {
 		settings := d.copySettings()
+		guardedAction := ""
+		if update.MayLoosenAccess() && update[directPlaybackKey] != cmp.Or(settings[directPlaybackKey], DefaultSetting) {
+			guardedAction = "allow direct playback in the"
+		}
 		maps.Copy(settings, update)
-		return d.settings.putValue(d, settings.removeDefaults(), precondition, "")
+		return d.settings.putValue(d, settings.removeDefaults(), precondition, guardedAction)
 	})
 }
 

@@ -23,6 +23,9 @@ const PathPrefix = "t~"
 // maxTokenLength bounds the verifier's memory, and leaves room in a proxy's limit for URLs.
 const maxTokenLength = 1024
 
+// audience is the value of the optional claim aud that names this service.
+const audience = "sparecast"
+
 // ErrRefused is wrapped by the error for a token that does not admit its holder. Any other error is retryable.
 var ErrRefused = errors.New("playback token refused")
 
@@ -81,6 +84,8 @@ func (v *Verifier) Verify(ctx context.Context, text string, target channel.Chann
 	switch id := token.claims.ChannelID; {
 	case token.claims.Subject != target.Name:
 		return expiry, fmt.Errorf("%w: claim sub is %.80q, expected %q", ErrRefused, token.claims.Subject, target.Name)
+	case token.claims.Audience != nil && !slices.Contains(token.claims.Audience, audience):
+		return expiry, fmt.Errorf("%w: claim aud is %.80q, expected %q or none", ErrRefused, strings.Join(token.claims.Audience, ","), audience)
 	case id != "" && id != target.ID.String() && !slices.Contains(target.FormerIDs, id):
 		return expiry, fmt.Errorf("%w: claim channel_id is %.32q, which is not the ID of channel %q", ErrRefused, id, target.Name)
 	}
@@ -102,6 +107,9 @@ func (v *Verifier) checkSignature(ctx context.Context, text string) (*signedToke
 	token := &signedToken{text: strings.Clone(text)} // A copy does not retain the request.
 	var lookupErr error
 	_, err := v.parser.ParseWithClaims(text, &token.claims, func(parsed *jwt.Token) (key any, _ error) {
+		if _, hasExtension := parsed.Header["crit"]; hasExtension {
+			return nil, errors.New("header crit is set, and no extension is supported")
+		}
 		token.keyID, _ = parsed.Header["kid"].(string)
 		key, lookupErr = v.findKey(ctx, token.keyID)
 		return key, lookupErr

@@ -51,7 +51,15 @@ func TestTokensOfASite(t *testing.T) {
 	signClaims := func(changes jwt.MapClaims) string { return signToken(jwt.SigningMethodES256, "key", key, changes) }
 	_, err := verifier.Verify(t.Context(), signClaims(nil), finals)
 	require.NoError(t, err)
+	_, err = verifier.Verify(t.Context(), signClaims(jwt.MapClaims{"aud": []string{"chat", "sparecast"}}), finals)
+	require.NoError(t, err)
+	extended := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"sub": "finals", "exp": time.Now().Add(time.Hour).Unix()})
+	extended.Header["kid"], extended.Header["crit"], extended.Header["once"] = "key", []string{"once"}, true
+	extendedText, err := extended.SignedString(key)
+	require.NoError(t, err)
 	for expectedError, token := range map[string]string{
+		"header crit":           extendedText,
+		`aud is "chat"`:         signClaims(jwt.MapClaims{"aud": "chat"}),
 		"has no t~TOKEN/":       "",
 		"malformed":             "a.b.c",
 		"expected at most 1024": strings.Repeat("a", 1025),

@@ -33,7 +33,11 @@ var renewalStepsByKey = map[string]string{
 // checkCertificates adds one problem for each key, with the earliest expiry.
 func (d *diagnosis) checkCertificates() {
 	namesByKey, earliestByKey := map[string][]string{}, map[string]ExpiringCertificate{}
-	for _, server := range d.Servers {
+	servers := slices.Clone(d.Servers)
+	for _, member := range d.Metadata.Members {
+		servers = append(servers, ServerStatus{Name: member.Name, ExpiringCertificates: member.ExpiringCertificates})
+	}
+	for _, server := range servers {
 		for _, certificate := range server.ExpiringCertificates {
 			namesByKey[certificate.Key] = append(namesByKey[certificate.Key], server.Name)
 			if earliest, found := earliestByKey[certificate.Key]; !found || certificate.ExpiresAt.Before(earliest.ExpiresAt) {

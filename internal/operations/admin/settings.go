@@ -115,6 +115,6 @@ func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 // UpdateSettings changes the keys of update.
 func (c *Client) UpdateSettings(ctx context.Context, update registry.Settings) (Settings, error) {
 	return writeConditionally[Settings](ctx, c, "/v1/settings", func(bool) (conditionalWrite, error) {
-		return conditionalWrite{request: request{method: http.MethodPut, path: "/v1/settings", body: update}}, nil
+		return conditionalWrite{request: request{method: http.MethodPut, path: "/v1/settings", body: update}, isGuarded: update.MayLoosenAccess()}, nil
 	})
 }

@@ -81,6 +81,8 @@ type MemberStatus struct {
 	State string `json:"state"` // unreachable, stopped, starting or running.
 	Role  string `json:"role"`  // As ServerStatus.EtcdRole.
 	Error string `json:"error,omitempty"`
+	// ExpiringCertificates is as in ServerStatus, and is set only for a server with metadata_only.
+	ExpiringCertificates []ExpiringCertificate `json:"expiring_certificates,omitempty"`
 }
 
 // ServerStatus describes one registered server.

@@ -63,7 +63,7 @@ commit_interval: 100ms
 latency_mode: standard
 # If true, master.m3u8 refers to the playlists with EXT-X-GAP tags, on which many players fail.
 master_lists_gaps: false
-# If true, listen.http serves video and /metrics without the origin secret. init writes true, so that a new cluster plays
+# If true, listen.http serves video, but not /metrics, without the origin secret. init writes true, so that a new cluster plays
 # without an edge. Turn it off once viewers use the edge, or anyone who reaches that port can bypass it.
 # The default is false, so that a cluster whose configuration has an origin secret stays closed (journal/live-settings.md).
 allow_direct_playback: false
