@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -177,7 +178,10 @@ func TestLiveMediaOfASignedPeriodStaysSigned(t *testing.T) {
 				_, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{PlaybackPolicy: new(channel.PlaybackPublic)})
 				require.NoError(t, err)
 				time.Sleep(2 * time.Second)
-				requireStatusEverywhere(c, http.StatusNotFound, "/hls/news/thumbnail.jpg")
+				response, err := c.HTTPClient.Head(c.Servers[0].URL + "/hls/news/thumbnail.jpg")
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				require.NotRegexp(t, fmt.Sprintf(`-[0-%d]"`, signedCount-1), response.Header.Get("ETag"), "it ends with the picture's sequence number")
 				requireStatusEverywhere(c, http.StatusOK, directory+"thumbnail.jpg")
 				for _, match := range partPattern.FindAllStringSubmatch(requireStatusEverywhere(c, http.StatusOK, "/hls/news/160p30/index.m3u8"), 2) {
 					if match[1] != "" {

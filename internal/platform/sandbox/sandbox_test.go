@@ -44,20 +44,23 @@ func withProcessID(run func(pid int) error) func(string) error {
 
 // probes run in a child process. Each target is a file, listener or process of the test.
 var probes = map[string]func(target string) error{
-	"read":     func(path string) error { _, err := os.ReadFile(path); return err },
-	"list":     func(path string) error { _, err := os.ReadDir(path); return err },
-	"write":    func(path string) error { return os.WriteFile(path, []byte("changed"), 0o600) },
-	"remove":   os.Remove,
-	"truncate": func(path string) error { _, err := os.OpenFile(path, os.O_RDONLY|os.O_TRUNC, 0); return err },
-	"chmod":    func(path string) error { return os.Chmod(path, 0o666) },
-	"touch":    func(path string) error { return os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)) },
-	"tcp":      dialAddress("tcp"),
-	"udp":      dialAddress("udp"),
-	"unix":     dialAddress("unix"),
-	"unixgram": dialAddress("unixgram"),
-	"listen":   func(address string) error { _, err := net.Listen("tcp", address); return err },
-	"signal":   withProcessID(func(pid int) error { return unix.Kill(pid, 0) }),
-	"renice":   withProcessID(func(pid int) error { return unix.Setpriority(unix.PRIO_PROCESS, pid, 19) }),
+	"read":           func(path string) error { _, err := os.ReadFile(path); return err },
+	"list":           func(path string) error { _, err := os.ReadDir(path); return err },
+	"write":          func(path string) error { return os.WriteFile(path, []byte("changed"), 0o600) },
+	"remove":         os.Remove,
+	"truncate":       func(path string) error { _, err := os.OpenFile(path, os.O_RDONLY|os.O_TRUNC, 0); return err },
+	"chmod":          func(path string) error { return os.Chmod(path, 0o666) },
+	"touch":          func(path string) error { return os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)) },
+	"tcp":            dialAddress("tcp"),
+	"udp":            dialAddress("udp"),
+	"unix":           dialAddress("unix"),
+	"unixgram":       dialAddress("unixgram"),
+	"listen":         func(address string) error { _, err := net.Listen("tcp", address); return err },
+	"signal":         withProcessID(func(pid int) error { return unix.Kill(pid, 0) }),
+	"kill thread":    withProcessID(func(tid int) error { return unix.Kill(tid, 0) }),
+	"tgkill thread":  withProcessID(func(tid int) error { return unix.Tgkill(os.Getppid(), tid, 0) }),
+	"own descriptor": withProcessID(func(tid int) error { _, err := unix.FcntlInt(os.Stdout.Fd(), unix.F_SETOWN, tid); return err }),
+	"renice":         withProcessID(func(pid int) error { return unix.Setpriority(unix.PRIO_PROCESS, pid, 19) }),
 	"descriptor": func(descriptorAndInode string) error {
 		var descriptor int
 		var inode uint64
@@ -111,6 +114,26 @@ func isAllowed(t *testing.T, policy Policy, support kernelSupport, probe, target
 	require.NoError(t, command.Wait())
 	require.Regexp(t, "^(allowed|refused: )", output.String())
 	return output.String() == "allowed"
+}
+
+// Signal 0 tests only the permission.
+func TestProgramCannotSignalTheThreadThatStartedIt(t *testing.T) {
+	support := requireKernel(t)
+	for _, probe := range []string{"kill thread", "tgkill thread", "own descriptor"} {
+		for mode, expectedOutput := range map[Mode]string{ModeOff: "^allowed", ModeRequired: "^refused"} {
+			var output bytes.Buffer
+			command := exec.Command(os.Args[0], probeArgument, probe)
+			command.Stdout, command.Env = &output, []string{"GORACE=atexit_sleep_ms=0"}
+			endThread, err := Policy{Mode: mode}.runConfined(support, command.Path, func() error {
+				command.Args = append(command.Args, strconv.Itoa(unix.Gettid()))
+				return command.Start()
+			})
+			require.NoError(t, err)
+			require.NoError(t, command.Wait())
+			endThread()
+			require.Regexp(t, expectedOutput, output.String(), probe)
+		}
+	}
 }
 
 func writeFile(t *testing.T, path, text string, mode os.FileMode) string {

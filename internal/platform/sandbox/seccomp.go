@@ -54,6 +54,7 @@ type condition struct {
 	argumentIndex, ignoredBits, value uint32
 }
 
+// listCallRules must run on the thread that will start the program.
 func (p Policy) listCallRules(support kernelSupport) (rules []callRule) {
 	allow := func(names string, conditions ...condition) {
 		rules = append(rules, callRule{names: names, conditions: conditions})
@@ -66,6 +67,15 @@ func (p Policy) listCallRules(support kernelSupport) (rules []callRule) {
 			}
 		}
 	}
+	// The calling thread belongs to the worker and to the program's Landlock domain, so Landlock does not protect it from
+	// signals. A descriptor's owner gets signals too.
+	threadID := uint32(unix.Gettid())
+	rules = append(rules,
+		callRule{names: "kill tkill", conditions: []condition{{value: threadID}}, isDenied: true},
+		callRule{names: "tgkill", conditions: []condition{{argumentIndex: 1, value: threadID}}, isDenied: true},
+		callRule{names: "fcntl", conditions: []condition{{argumentIndex: 1, value: unix.F_SETOWN}}, isDenied: true},
+		callRule{names: "fcntl", conditions: []condition{{argumentIndex: 1, value: unix.F_SETOWN_EX}}, isDenied: true},
+	)
 	allow(basicCalls)
 	allow("recvmsg", condition{})                                   // The resident encoder receives pipes on its standard input.
 	allow("clone", condition{ignoredBits: ^uint32(namespaceFlags)}) // The flags of clone3 are not visible to a filter.
