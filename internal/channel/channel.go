@@ -60,7 +60,9 @@ type Channel struct {
 	BanEndRevision int64
 	// IsRecreated says that the channel replaced one of its name that was deleted at most a day before.
 	IsRecreated bool
-	SignedMedia SignedMedia
+	// PredecessorID is the ID of that channel, or 0.
+	PredecessorID ID
+	SignedMedia   SignedMedia
 	// FormerIDs are the IDs, as text, that the channel had before restores. The slice is never modified.
 	FormerIDs []string
 	// KeyHash is the hexadecimal SHA-256 of the stream key.

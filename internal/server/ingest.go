@@ -65,6 +65,11 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 	case segmentSize < 0:
 		segmentSize = defaultSegmentSize
 	}
+	if target.PredecessorID != 0 { // Its end must precede this start among the events of their name.
+		if err := s.router.EndDeletedBroadcast(ctx, target.PredecessorID); err != nil {
+			return err
+		}
+	}
 	// Only the owner knows of a broadcast that has just been admitted, so it decides for both servers.
 	return s.router.AdmitBroadcast(ctx, admission.Request{
 		Channel: target.ID, Priority: target.Priority, SegmentSize: segmentSize, IngestRefusal: s.admission.GetIngestRefusal(target.Priority),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -141,5 +142,24 @@ func TestRequestThatWasAbandonedAtAPausedServerStartsNoBroadcast(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			require.NotContains(t, fetchSourcePlaylist(cluster, "news"), "#EXTINF", "the abandoned segment is listed")
 		})
+	})
+}
+
+// The key of a live channel is deleted in the transaction of its event broadcast.ended.
+func TestRecreatedChannelStartsAfterItsPredecessorHasEnded(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+		countLiveChannels := func() int {
+			entries, _, err := cluster.Servers[0].Metadata.List(t.Context(), channel.LiveKeyPrefix)
+			require.NoError(t, err)
+			return len(entries)
+		}
+		for round := range 6 {
+			c := numberedClient{cluster, createChannel(cluster, "news")}
+			require.Equal(t, http.StatusCreated, c.uploadSegment(c.Servers[round%3], "live", 0, "", ""))
+			require.Zero(t, countLiveChannels(), "round %d", round)
+			c.WaitUntil("the channel is announced", func() bool { return countLiveChannels() == 1 })
+			require.NoError(t, c.Admin.DeleteChannel(t.Context(), "news"))
+		}
 	})
 }

@@ -92,6 +92,7 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 	case previous.exists():
 		record = *previous
 	case previous != nil:
+		record.marks.PredecessorID = previous.ID
 		d.deleteTombstone(previous)
 	}
 	record.ChannelSettings, record.versionStamp = settings, stamp
@@ -114,7 +115,7 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 
 // deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.
 func (d *draft) deleteTombstone(tombstone *channelRecord) {
-	for _, key := range []string{d.channels.prefix + tombstone.Name, d.marks.prefix + tombstone.Name, d.policies.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
+	for _, key := range []string{d.channels.prefix + tombstone.Name, d.marks.prefix + tombstone.Name, d.policies.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID), getEndKey(tombstone.ID)} {
 		d.records[key] = nil
 	}
 }

@@ -54,7 +54,7 @@ func (c *channelRecord) getStamp() versionStamp {
 func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
-		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated, FormerIDs: c.FormerIDs,
+		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated, PredecessorID: c.marks.PredecessorID, FormerIDs: c.FormerIDs,
 		SignedMedia: c.policies.SignedMedia,
 	}
 }

@@ -8,6 +8,8 @@ type channelMarks struct {
 	ID channel.ID `json:"id"` // Release 0.3 leaves the marks of a deleted channel behind.
 	// IsRecreated says that the channel replaced a tombstone, so a delayed deletion may mean its predecessor.
 	IsRecreated bool `json:"is_recreated,omitempty"`
+	// PredecessorID is that of the tombstone. Release 0.4 stores none.
+	PredecessorID channel.ID `json:"predecessor_id,omitempty"`
 	// EndsBan makes the key's revision the banEndRevision, because a commit cannot contain its own revision.
 	EndsBan bool `json:"ends_ban,omitempty"`
 

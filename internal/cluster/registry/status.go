@@ -29,6 +29,7 @@ const (
 
 func getInputKey(id channel.ID) string      { return statusPrefix + id.String() + "/input" }
 func getDisconnectKey(id channel.ID) string { return statusPrefix + id.String() + "/disconnect" }
+func getEndKey(id channel.ID) string        { return statusPrefix + id.String() + "/end" }
 
 // statusRecorder queues the newest value of each status key. A key keeps its position in the queue,
 // so a channel that changes constantly does not starve the others.
@@ -87,7 +88,10 @@ func (r *Registry) RecordDisconnect(id channel.ID, broadcast, reason string) {
 	}
 	r.statuses.mutex.Lock()
 	defer r.statuses.mutex.Unlock()
-	r.statuses.enqueueLocked(getDisconnectKey(id), channel.Disconnect{Time: time.Now().UTC(), Reason: fmt.Sprintf("%.300s", reason), Broadcast: broadcast})
+	disconnect := channel.Disconnect{Time: time.Now().UTC(), Reason: fmt.Sprintf("%.300s", reason), Broadcast: broadcast}
+	if r.statuses.enqueueLocked(getDisconnectKey(id), disconnect); broadcast != "" {
+		r.statuses.enqueueLocked(getEndKey(id), disconnect)
+	}
 }
 
 func (s *statusRecorder) takeBatch(maxCount int) map[string]any {
@@ -136,6 +140,8 @@ func (r *Registry) flushStatuses(ctx context.Context) {
 type PublisherStatus struct {
 	Input          *channel.InputStatus `json:"input,omitempty"`
 	LastDisconnect *channel.Disconnect  `json:"last_disconnect,omitempty"`
+	// LastEnd is the latest disconnect that has a Broadcast, so no refusal replaces it.
+	LastEnd *channel.Disconnect `json:"-"`
 }
 
 // ReadPublisherStatus reads a channel's status from the store.
@@ -144,7 +150,7 @@ func (r *Registry) ReadPublisherStatus(ctx context.Context, id channel.ID) (stat
 	if err != nil {
 		return status, err
 	}
-	targets := map[string]any{getInputKey(id): &status.Input, getDisconnectKey(id): &status.LastDisconnect}
+	targets := map[string]any{getInputKey(id): &status.Input, getDisconnectKey(id): &status.LastDisconnect, getEndKey(id): &status.LastEnd}
 	for _, entry := range entries {
 		if target := targets[entry.Key]; target != nil {
 			if err := json.Unmarshal(entry.Value, target); err != nil {

@@ -205,6 +205,22 @@ func TestChannelDetailSurvivesAnUnreachableOwner(t *testing.T) {
 	require.Equal(t, "codec is HEVC", detail.LastDisconnect.Reason)
 }
 
+func TestRefusalKeepsTheReasonForTheLastBroadcastsEnd(t *testing.T) {
+	server := admintest.Start(t)
+	client := newClient(t, server.URL)
+	created, err := server.Registry.PutChannel(t.Context(), "a", registry.ChannelUpdate{})
+	require.NoError(t, err)
+	server.Description = timeline.Description{Broadcast: "first"}
+	server.Registry.RecordDisconnect(created.Channel.ID, "first", "clean end")
+	server.Registry.RecordDisconnect(created.Channel.ID, "", "wrong passphrase")
+	var detail admin.ChannelDetail
+	testenv.WaitUntil(t, 10*time.Second, "the refusal is stored", func() bool {
+		detail, err = client.GetChannel(t.Context(), "a")
+		return err == nil && detail.LastDisconnect != nil && detail.LastDisconnect.Reason == "wrong passphrase"
+	})
+	require.Equal(t, "clean end", detail.EndReason)
+}
+
 func TestClientRemembersTheServerThatAnswered(t *testing.T) {
 	var requestCount atomic.Int64
 	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

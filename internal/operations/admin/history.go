@@ -66,6 +66,8 @@ func explainEnd(broadcast string, status registry.PublisherStatus) string {
 	switch {
 	case status.LastDisconnect != nil && status.LastDisconnect.Broadcast == broadcast:
 		return status.LastDisconnect.Reason
+	case status.LastEnd != nil && status.LastEnd.Broadcast == broadcast:
+		return status.LastEnd.Reason
 	case status.Input != nil && status.Input.Protocol == "http":
 		return "the publisher of numbered segments ended the broadcast, or no further segment was saved"
 	}

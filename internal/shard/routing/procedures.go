@@ -108,6 +108,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	admitBroadcast.register(procedures, r.manager)
 	openSession.register(procedures, r.manager)
 	reportSessions.register(procedures, r.manager)
+	endDeletedBroadcast.register(procedures, r.manager)
 	endBroadcast.register(procedures, r.manager)
 	checkJob.register(procedures, r.manager)
 	rejectInput.register(procedures, r.manager)

@@ -34,6 +34,13 @@ var (
 			return m.OpenSession(ctx, request)
 		},
 	}
+	endDeletedBroadcast = procedure[channel.ID, empty]{
+		"end-deleted-broadcast", failoverTimeout,
+		func(id channel.ID) channel.ID { return id },
+		func(ctx context.Context, m *shard.Manager, id channel.ID) (empty, error) {
+			return empty{}, m.EndDeletedBroadcast(ctx, id)
+		},
+	}
 	reportSessions = procedure[reportList, rulingList]{
 		"report-sessions", failoverTimeout,
 		func(reports reportList) channel.ID { return reports[0].Channel },
@@ -58,6 +65,14 @@ func (r *Router) OpenSession(ctx context.Context, id channel.ID, broadcast, keyI
 	return openSession.call(ctx, r, shard.SessionRequest{
 		Channel: id, Broadcast: broadcast, KeyID: keyID, IsTakeover: isTakeover, LatencyMode: mode, Server: view.Self,
 	})
+}
+
+// EndDeletedBroadcast is Manager.EndDeletedBroadcast. Owners below format version 5 leave that to their sweep.
+func (r *Router) EndDeletedBroadcast(ctx context.Context, id channel.ID) (err error) {
+	if r.manager.GetFormatVersion() >= 5 {
+		_, err = endDeletedBroadcast.call(ctx, r, id)
+	}
+	return err
 }
 
 // ReportSessions returns one ruling for each of the reports, which go to the owner of the first in one call.
