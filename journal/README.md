@@ -25,6 +25,8 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [object-store](object-store.md): files, memory, hedging and repair
 - [copy-placement](copy-placement.md): two hosts and two zones as one invariant
 - [copy-weights](copy-weights.md): weights by free space, and copysets
+- [archive-transfers](archive-transfers.md): uploads that time out on silence, hedged to the spool
+- [archive-marker](archive-marker.md): how a server knows that it has the cluster's archive
 - [storage-budgets](storage-budgets.md): limits for hedges, retries and repair
 - [repair-by-holder](repair-by-holder.md): which copies a change of view concerns
 - [write-priority](write-priority.md): strict priority at disks and peers

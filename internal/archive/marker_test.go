@@ -91,3 +91,13 @@ func TestArchiveURLChangesOnlyWithoutItemsOrWithTheMarker(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, markerKey), nil, 0o600))
 	require.NoError(t, moved.verifyArchive(t.Context()))
 }
+
+func TestUnmountDuringAPurgeKeepsTheItem(t *testing.T) {
+	f := newFixture(t)
+	f.addUnmarkedItem()
+	require.NoError(t, f.storage.verifyArchive(t.Context()))
+	mount := unmountDirectory(t, f.directory)
+	require.ErrorIs(t, f.purgeItem(t.Context(), f.catalog.FindItem(1)), errWrongArchive)
+	mount()
+	require.NoError(t, f.purgeItem(t.Context(), f.catalog.FindItem(1)))
+}

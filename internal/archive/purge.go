@@ -154,6 +154,8 @@ func (s *Service) purgeItem(ctx context.Context, item *catalog.Item) error {
 	if _, isEmptied := s.emptiedIDs.Load(item.ID); !isEmptied && s.options.Bucket != nil {
 		if err := s.options.Bucket.DeleteDirectory(ctx, item.GetDirectory()); err != nil {
 			return err
+		} else if err := s.storage.confirmMarker(ctx); err != nil { // The deletion also succeeds beneath a mount point.
+			return err
 		}
 	}
 	// A server deletes its spooled files only if it has seen that their item is being purged.

@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -31,6 +32,8 @@ type s3Bucket struct {
 	client   minio.Core
 	location Location
 	provider *credentialsProvider
+	// hasVersionIDs tells of versioning without the right to read it. It is from the latest upload.
+	hasVersionIDs atomic.Bool
 }
 
 func openS3(location Location, options Options) (Bucket, error) {
@@ -52,7 +55,7 @@ func openS3(location Location, options Options) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3Bucket{*client, location, provider}, nil
+	return &s3Bucket{client: *client, location: location, provider: provider}, nil
 }
 
 func (b *s3Bucket) getObjectName(key string) string { return path.Join(b.location.Prefix, key) }
@@ -80,7 +83,10 @@ func (b *s3Bucket) Upload(ctx context.Context, key string, content *io.SectionRe
 	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): base64.StdEncoding.EncodeToString(crc.Sum(nil))}}
 	for attemptCount := 1; ; attemptCount++ { // The library repeats only the requests without a body.
 		err := transfer.Send(ctx, content, silenceTimeout, func(ctx context.Context, body io.Reader) error {
-			_, err := b.client.PutObject(ctx, b.location.Bucket, b.getObjectName(key), body, content.Size(), "", "", options)
+			info, err := b.client.PutObject(ctx, b.location.Bucket, b.getObjectName(key), body, content.Size(), "", "", options)
+			if err == nil {
+				b.hasVersionIDs.Store(info.VersionID != "" && info.VersionID != "null")
+			}
 			return err
 		})
 		if attemptCount == maxAttemptCount || !isRetryable(err) || !monotonic.Sleep(ctx, timing.Tick) {
@@ -132,7 +138,7 @@ func (b *s3Bucket) IsDirectory() bool { return false }
 
 func (b *s3Bucket) KeepsDeletedFiles(ctx context.Context) (bool, error) {
 	versioning, err := b.client.GetBucketVersioning(ctx, b.location.Bucket)
-	if err != nil || !versioning.Enabled() {
+	if versioning.Status == "" && !b.hasVersionIDs.Load() { // Suspended versioning keeps the earlier files' versions.
 		return false, b.convertError("GET", "?versioning", err)
 	}
 	configuration, err := b.client.GetBucketLifecycle(ctx, b.location.Bucket)

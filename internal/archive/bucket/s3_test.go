@@ -53,6 +53,9 @@ func TestVersioningKeepsDeletedFilesUnlessARuleExpiresThem(t *testing.T) {
 	requireVerdict(false)
 	memory.IsVersioned.Store(true)
 	requireVerdict(true)
+	memory.DeniedKey.Store(new("?versioning"))
+	require.NoError(t, b.Put(t.Context(), "a/1/x", []byte("x")))
+	requireVerdict(true)
 	for prefix, expected := range map[string]bool{"": false, "site/": false, "other/": true, "site/news/": true} {
 		memory.Lifecycle.Store(new(fmt.Sprintf("<Rule><Status>Enabled</Status><Filter><Prefix>%s</Prefix></Filter>"+
 			"<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration></Rule>", prefix)))

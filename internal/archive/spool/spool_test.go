@@ -3,6 +3,7 @@ package spool
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 )
 
@@ -108,6 +111,37 @@ func TestFilesSurvivePowerLossAndAZone(t *testing.T) {
 			requireContent(t, servers[1], fmt.Sprintf("a/%d/x", index))
 		}
 		require.ErrorIs(t, servers[1].Check(t.Context(), "a/10/x"), ErrNotFound)
+	})
+}
+
+// The sizes put the trailer at each end of a chunk. Release 0.4.0 wrote each file from one buffer.
+func TestFilesKeepTheLayoutOfEarlierReleases(t *testing.T) {
+	testWithServers(t, []string{""}, func(t *testing.T, servers []*testServer) {
+		for _, size := range []int{1, writeChunkSize - trailerSize, writeChunkSize - 1, writeChunkSize, writeChunkSize + 1} {
+			s, content := servers[0], bytes.Repeat([]byte{7}, size)
+			checksum := object.ComputeChecksum(content)
+			expected, err := buffer.MapMemory(buffer.AlignUp(size + 16))
+			require.NoError(t, err)
+			defer buffer.UnmapMemory(expected)
+			copy(expected, content)
+			copy(expected[len(expected)-16:], binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(size)), checksum))
+			require.NoError(t, s.Spool.disk.useFile(fmt.Sprint("evidence+a~1~", size), func(file vfs.File) error { return file.WriteVectorAt([][]byte{expected}, 0) }))
+			s.open(t)
+			require.NoError(t, s.ReadLocal(t.Context(), fmt.Sprint("a/1/", size), func(reader *io.SectionReader) error {
+				data, err := io.ReadAll(reader)
+				require.True(t, bytes.Equal(content, data), "size %d has other bytes", size)
+				return err
+			}))
+
+			require.NoError(t, s.Spool.disk.writeContent(t.Context(), fmt.Sprint("+a~2~", size), bytes.NewReader(content), putHeader{contentSize: int64(size), checksum: checksum}))
+			digest := object.ComputeChecksum(expected)
+			clear(expected)
+			require.NoError(t, s.Spool.disk.useFile(fmt.Sprint("+a~2~", size), func(file vfs.File) error {
+				_, err := file.ReadAt(expected, 0)
+				return err
+			}))
+			require.Equal(t, digest, object.ComputeChecksum(expected), "size %d", size)
+		}
 	})
 }
 

@@ -36,7 +36,7 @@ func (d *diagnosis) checkArchive() {
 	}
 	if keepsPurgedFiles {
 		d.addProblem(SeverityWarning, "Archive keeps purged files", "The bucket has versioning, so purged recordings remain as noncurrent versions. "+
-			"Suspend it, or add a lifecycle rule that expires those, and let the servers read the rules.")
+			"Add a lifecycle rule that expires those, and let the servers read the rules.")
 	}
 	if slices.Sort(unknownDirectories); len(unknownNames) > 0 {
 		d.addProblem(SeverityWarning, "Spool has unknown files", "The spool of %s has files of %s, which the catalog lacks. They may be the only copies. "+

@@ -45,7 +45,7 @@ func FormatURL(endpoint string) string {
 type Memory struct {
 	// IsRefusing makes every request fail, with a message that quotes the credentials.
 	IsRefusing atomic.Bool
-	// DeniedKey, if set, is part of the keys whose reads are refused.
+	// DeniedKey, if set, is part of the keys or queries whose reads are refused.
 	DeniedKey atomic.Pointer[string]
 	// AccessKey, if set, must be in each request's signature.
 	AccessKey atomic.Pointer[string]
@@ -90,7 +90,7 @@ func formatChecksum(body []byte) string { return minio.ChecksumCRC32C.ChecksumBy
 
 func (m *Memory) isRefused(r *http.Request) bool {
 	deniedKey, accessKey := m.DeniedKey.Load(), m.AccessKey.Load()
-	return m.IsRefusing.Load() || deniedKey != nil && r.Method != http.MethodPut && strings.Contains(r.URL.Path, *deniedKey) ||
+	return m.IsRefusing.Load() || deniedKey != nil && r.Method != http.MethodPut && strings.Contains(r.URL.RequestURI(), *deniedKey) ||
 		accessKey != nil && !strings.Contains(r.Header.Get("Authorization"), *accessKey)
 }
 
@@ -119,6 +119,9 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		fmt.Fprint(w, "<Error><Code>BadDigest</Code></Error>")
 	case r.Method == http.MethodPut:
+		if m.IsVersioned.Load() {
+			w.Header().Set("X-Amz-Version-Id", "1")
+		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if m.files == nil {
