@@ -5,10 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // Backup is the catalog. The items' files stay in the archive.
@@ -19,12 +23,45 @@ type Backup struct {
 	Deleted []ItemRef `json:"deleted_recordings,omitempty"`
 	// Unfinished recordings have their index in a shard's log, so a restore only reports them.
 	Unfinished []ItemRef `json:"unfinished_recordings,omitempty"`
+	// UnverifiedBans names the channels whose owner did not answer. Their items are withdrawn as far as the catalog says.
+	UnverifiedBans []string `json:"unverified_bans,omitempty"`
 }
 
 // ItemRef names the directory of an item's files.
 type ItemRef struct {
 	ID          recording.ID `json:"id"`
 	ChannelName string       `json:"channel"`
+	// Evidence is the item, if only its channel was deleted. Admins can read it until its purge.
+	Evidence *catalog.Item `json:"evidence,omitempty"`
+}
+
+// applyReadableBans is applyBans in place, except that a failed shard fails only its channels, whose names it returns.
+// The remedy for such a shard is a backup.
+func (s *Service) applyReadableBans(ctx context.Context, items []*catalog.Item) (failedNames []string) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.Session)
+	defer cancel()
+	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(a.Channel, b.Channel) })
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(parallelBanChecks)
+	for start, end := 0, 0; start < len(items); start = end {
+		for end < len(items) && items[end].Channel == items[start].Channel {
+			end++
+		}
+		channelItems := items[start:end]
+		target, _ := s.options.Registry.GetChannel(channelItems[0].Channel)
+		group.Go(func() error {
+			if s.applyChannelBans(ctx, &target, channelItems) != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failedNames = append(failedNames, target.Name)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No function fails.
+	slices.Sort(failedNames)
+	return failedNames
 }
 
 // CreateBackup returns the current catalog.
@@ -32,24 +69,29 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 	if err := s.catalog.Confirm(ctx); err != nil {
 		return backup, err
 	}
-	items, err := s.applyBans(ctx, s.catalog.ListAll())
+	items := s.catalog.ListAll()
+	_, err := s.options.Registry.IsDeleted(ctx, 0) // It makes the registry's mirror current.
 	if err != nil {
 		return backup, err
 	}
+	backup.UnverifiedBans = s.applyReadableBans(ctx, items)
 	slices.SortFunc(items, func(a, b *catalog.Item) int {
 		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.FirstSequence, b.FirstSequence), cmp.Compare(a.ID, b.ID))
 	})
 	isChannelDeleted := map[channel.ID]bool{}
 	for _, item := range items {
 		isDeleted, isChecked := isChannelDeleted[item.Channel]
-		if _, exists := s.options.Registry.GetChannel(item.Channel); !isChecked && !exists && item.DeletedAt == 0 {
+		if _, exists := s.options.Registry.GetChannel(item.Channel); !isChecked && !exists {
 			if isDeleted, err = s.options.Registry.IsDeleted(ctx, item.Channel); err != nil {
 				return Backup{}, err
 			}
 			isChannelDeleted[item.Channel] = isDeleted
 		}
-		switch ref := (ItemRef{item.ID, item.ChannelName}); {
+		switch ref := (ItemRef{ID: item.ID, ChannelName: item.ChannelName}); {
 		case isDeleted || item.DeletedAt != 0 || item.State == catalog.StatePurging:
+			if isDeleted && isListedForAdmins(item, true) {
+				ref.Evidence = item
+			}
 			backup.Deleted = append(backup.Deleted, ref)
 		case item.State == catalog.StateReady:
 			backup.Recordings = append(backup.Recordings, s.describeAccess(item))
@@ -60,20 +102,24 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 	return backup, nil
 }
 
+func hasValidMedia(item *catalog.Item) bool {
+	isInvalidPage := func(page recording.PageRef) bool {
+		return page.Count < 1 || page.Count > 2*recording.MaxLength || page.Duration <= 0
+	}
+	return item.FirstSequence >= 0 && item.WrittenAt > 0 && len(item.Pages) > 0 && !slices.ContainsFunc(item.Pages, isInvalidPage) &&
+		recording.SumPages(item.Pages).Count <= 2*recording.MaxLength
+}
+
 // Validate checks the result of CreateBackup.
 func (b Backup) Validate() error {
 	isSeen := map[recording.ID]bool{0: true}
 	for index, item := range b.Recordings {
-		isInvalidPage := func(page recording.PageRef) bool {
-			return page.Count < 1 || page.Count > 2*recording.MaxLength || page.Duration <= 0
-		}
 		switch {
 		case item == nil || isSeen[item.ID] || channel.ValidateName("channel", item.ChannelName) != nil:
 			return fmt.Errorf("%w: recordings[%d] needs a unique id and a valid channel", ErrInvalidArgument, index)
 		case !slices.Contains([]catalog.Kind{catalog.KindRecording, catalog.KindClip, catalog.KindEvidence}, item.Kind):
 			return fmt.Errorf("%w: recordings[%d].kind is %.40q, expected recording, clip or evidence", ErrInvalidArgument, index, item.Kind)
-		case item.FirstSequence < 0 || item.WrittenAt <= 0 || len(item.Pages) == 0 || slices.ContainsFunc(item.Pages, isInvalidPage) ||
-			recording.SumPages(item.Pages).Count > 2*recording.MaxLength:
+		case !hasValidMedia(item):
 			return fmt.Errorf("%w: recordings[%d] has an invalid first_sequence, written_at_ns or pages", ErrInvalidArgument, index)
 		}
 		isSeen[item.ID] = true
@@ -82,6 +128,9 @@ func (b Backup) Validate() error {
 		for index, ref := range refs {
 			if isSeen[ref.ID] || channel.ValidateName("channel", ref.ChannelName) != nil {
 				return fmt.Errorf("%w: %s[%d] needs a unique id and a valid channel", ErrInvalidArgument, field, index)
+			}
+			if item := ref.Evidence; item != nil && (item.ID != ref.ID || item.ChannelName != ref.ChannelName || item.Kind != catalog.KindEvidence || !hasValidMedia(item)) {
+				return fmt.Errorf("%w: %s[%d].evidence is not valid evidence with that id and channel", ErrInvalidArgument, field, index)
 			}
 			isSeen[ref.ID] = true
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -208,32 +209,49 @@ func (s *Service) storeRestoredItems(ctx context.Context, items []*catalog.Item,
 	}, ids...)
 }
 
-// restoreDeletions stores deleted items without media, which an older backup then cannot revive. It leaves the
-// cluster's own items alone, because their deletion in a backup happened in a copy of the cluster.
+// restoreDeletions stores the deleted items that still have files, so that they are purged and no older backup revives them.
+// It leaves the cluster's own items alone, because their deletion in a backup happened in a copy of the cluster.
 func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
-	isAffected := func(item *catalog.Item) bool { return item == nil || item.IsInherited() && item.IsListed() }
-	channelNames := map[recording.ID]string{}
-	var ids []recording.ID
+	isAffected := func(item *catalog.Item, ref ItemRef) bool {
+		return item == nil || item.IsInherited() && (item.IsListed() || ref.Evidence == nil && isListedForAdmins(item, true))
+	}
+	var names []string
 	for _, ref := range refs {
-		if isAffected(s.catalog.FindItem(ref.ID)) {
-			channelNames[ref.ID], ids = ref.ChannelName, append(ids, ref.ID)
+		if s.catalog.FindItem(ref.ID) == nil && s.options.Bucket != nil {
+			names = append(names, ref.ChannelName)
 		}
 	}
-	if len(ids) == 0 {
-		return nil
+	slices.Sort(names)
+	directories, err := s.listChannelOrphans(ctx, slices.Compact(names))
+	if err != nil {
+		return err
 	}
-	if err := s.holdInheritedItems(ctx); err != nil {
+	slices.Sort(directories)
+	saved := map[recording.ID]ItemRef{}
+	for _, ref := range refs {
+		_, hasFiles := slices.BinarySearch(directories, ref.ChannelName+"/"+ref.ID.String())
+		if item := s.catalog.FindItem(ref.ID); (item != nil || hasFiles) && isAffected(item, ref) {
+			saved[ref.ID] = ref
+		}
+	}
+	if len(saved) == 0 {
+		return nil
+	} else if err := s.holdInheritedItems(ctx); err != nil {
 		return err
 	}
 	now := s.readClock(ctx).latest
 	return s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
-		if !isAffected(current) {
+		ref := saved[id]
+		if !isAffected(current, ref) {
 			return current
 		}
-		deleted := *cmp.Or(current, &catalog.Item{
-			ID: id, Kind: catalog.KindEvidence, ChannelName: channelNames[id], State: catalog.StateReady, Order: -1, Window: -1, WrittenAt: now,
-		})
-		deleted.DeletedAt = now
+		deleted := *cmp.Or(current, ref.Evidence, &catalog.Item{ID: id, Kind: catalog.KindEvidence, ChannelName: ref.ChannelName, WrittenAt: now})
+		if current == nil {
+			deleted.State, deleted.Order, deleted.Window = catalog.StateReady, -1, -1
+		}
+		if deleted.DeletedAt, deleted.IsDeletedByRequest = now, ref.Evidence == nil; ref.Evidence != nil {
+			deleted.Channel = 0 // No channel has this ID.
+		}
 		return &deleted
-	}, ids...)
+	}, slices.Collect(maps.Keys(saved))...)
 }

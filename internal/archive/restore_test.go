@@ -154,6 +154,44 @@ func TestRestoreCompletesARecordingThatARecoveryHasShortened(t *testing.T) {
 	require.Equal(t, longer.Recordings[0].Pages, f.catalog.FindItem(1).Pages)
 }
 
+func TestEvidenceOfADeletedChannelStaysReadableAfterARestore(t *testing.T) {
+	const readable, deleted recording.ID = 1, 2
+	original := newFixture(t)
+	for _, id := range []recording.ID{readable, deleted} {
+		original.addItem(catalog.Item{
+			ID: id, Kind: catalog.KindEvidence, State: catalog.StateReady, Channel: deletedID, WrittenAt: 1, DeletedAt: 1, IsDeletedByRequest: id == deleted,
+			HasMP4: true, MP4Checksum: 1<<63 + 1, Pages: []recording.PageRef{{Count: 1, Duration: time.Second, Checksum: 1}},
+		})
+	}
+	restored := original.newCopy()
+	restored.restoreBackup(original.copyBackup(), RestoreOptions{})
+	twiceRestored := original.newCopy()
+	twiceRestored.restoreBackup(restored.copyBackup(), RestoreOptions{})
+	for _, f := range []*fixture{original, restored, twiceRestored} {
+		item, err := f.findAdminItem(t.Context(), readable.String())
+		require.NoError(t, err)
+		require.True(t, item.MP4Checksum == 1<<63+1 && item.DeletedAt != 0)
+		_, err = f.findAdminItem(t.Context(), deleted.String())
+		require.ErrorIs(t, err, ErrNotFound)
+	}
+}
+
+type failedOwners struct{ Owners }
+
+func (failedOwners) ReadRecordings(context.Context, recording.Query) (recording.Reply, error) {
+	return recording.Reply{}, errors.New("the shard has failed")
+}
+
+func TestFailedShardOfABannedChannelStopsNoBackup(t *testing.T) {
+	f := newFixture(t)
+	f.options.Owners = failedOwners{}
+	f.addRecording(1, 0)
+	f.addItem(catalog.Item{ID: 2, Kind: catalog.KindClip, State: catalog.StateReady, Channel: bannedID, WrittenAt: 1, Pages: []recording.PageRef{{Count: 1, Duration: 1}}})
+	backup := f.copyBackup()
+	require.Len(t, backup.Recordings, 2)
+	require.Equal(t, []string{"news"}, backup.UnverifiedBans)
+}
+
 func TestRestoreRefusesAnotherArchive(t *testing.T) {
 	original := newFixture(t)
 	original.addRecording(1, 0)

@@ -28,6 +28,7 @@ import (
 const (
 	day                          = 24 * time.Hour
 	liveID, offlineID, deletedID = channel.ID(1), channel.ID(2), channel.ID(3)
+	bannedID                     = channel.ID(4)
 )
 
 // fixture is one server with a directory. Its two neighbors only tell the time.
@@ -45,10 +46,10 @@ type fixture struct {
 func (f *fixture) GetView() (*cluster.View, <-chan struct{}) { return &f.view, nil }
 func (f *fixture) IsLive(id channel.ID) bool                 { return id == liveID }
 func (f *fixture) GetChannel(id channel.ID) (channel.Channel, bool) {
-	return channel.Channel{ID: id, Name: "news"}, id != deletedID
+	return channel.Channel{ID: id, Name: "news", Disabled: id == bannedID}, id != deletedID && id != 0
 }
 func (f *fixture) IsDeleted(_ context.Context, id channel.ID) (bool, error) {
-	return id == deletedID, nil
+	return id == deletedID || id == 0, nil
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -206,5 +207,5 @@ func TestBackupKeepsEveryFieldThatARestoreNeeds(t *testing.T) {
 	item.Revision = target.catalog.FindItem(item.ID).Revision
 	require.Equal(t, &item, target.catalog.FindItem(item.ID))
 	require.Nil(t, target.catalog.FindItem(purged.ID))
-	require.False(t, target.catalog.FindItem(deleted.ID).IsListed())
+	require.Nil(t, target.catalog.FindItem(deleted.ID))
 }

@@ -51,9 +51,14 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		var omitted struct {
-			Unfinished []archive.ItemRef `json:"unfinished_recordings"`
+			Unfinished     []archive.ItemRef `json:"unfinished_recordings"`
+			UnverifiedBans []string          `json:"unverified_bans"`
 		}
-		if json.Unmarshal(backup, &omitted) == nil && len(omitted.Unfinished) > 0 {
+		_ = json.Unmarshal(backup, &omitted) // Indent reports a malformed backup.
+		if len(omitted.UnverifiedBans) > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), admin.UnverifiedBansFormat+"\n", omitted.UnverifiedBans)
+		}
+		if len(omitted.Unfinished) > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "%d recordings are in progress, and this backup cannot restore them; it lists them under unfinished_recordings.\n"+
 				"To keep them, take another after they have ended ('channel update NAME --record=false' ends one), or use 'recording export'.\n", len(omitted.Unfinished))
 		}
@@ -140,7 +145,7 @@ func describeOrphans(ctx context.Context, client *admin.Client) []string {
 	switch orphans, err := client.ListOrphans(ctx); {
 	case len(orphans.Directories) > 0:
 		return []string{fmt.Sprintf("The archive has files that this cluster neither plays nor purges, such as %s/. 'sparecast recording orphans' lists them.", orphans.Directories[0])}
-	case err != nil && httpapi.GetErrorStatus(err) == 0:
+	case err != nil && httpapi.GetErrorStatus(err) != http.StatusNotFound: // Release 0.4 has no such route.
 		return []string{"The archive may have files that this cluster neither plays nor purges. 'sparecast recording orphans' lists them."}
 	}
 	return nil

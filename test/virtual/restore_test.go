@@ -194,3 +194,26 @@ func TestRestoreSendsManyRecordingsInBatches(t *testing.T) {
 		require.Equal(t, []string{"news/" + template["id"].(string)}, orphans.Directories)
 	})
 }
+
+func TestBackupJustAfterABanHidesTheBannedClip(t *testing.T) {
+	t.Parallel()
+	var backup []byte
+	var clip archive.Summary
+	s3 := new(s3test.Memory)
+	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+		a.publishSegments("first", 3)
+		var err error
+		clip, err = a.Admin.CreateClip(t.Context(), "news", archive.ClipRequest{DurationSeconds: 8})
+		require.NoError(t, err)
+		a.updateChannel(registry.ChannelUpdate{Disabled: new(true)})
+		backup = createBackup(a.Cluster)
+	})
+	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+		_, err := a.restoreIntoEmptyCluster(backup, failOnConflict)
+		require.NoError(t, err)
+		a.updateChannel(registry.ChannelUpdate{Disabled: new(false)})
+		time.Sleep(2 * time.Second)
+		require.True(t, a.listItems(catalog.KindClip)[0].Withdrawn)
+		requireStatusEverywhere(a.Cluster, http.StatusNotFound, clip.PlaylistURL)
+	})
+}

@@ -59,7 +59,10 @@ func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 		file.catalogBackup, err = h.archive.CreateBackup(r.Context())
 	}
 	if !h.registry.HasBackupExtensions() {
-		file.Deleted, file.Unfinished = nil, nil
+		file.Deleted, file.Unfinished, file.UnverifiedBans = nil, nil, nil
+		for _, item := range file.Recordings { // They are copies. A restore takes the mark from the channel's policy.
+			item.IsSigned = false
+		}
 	} else if err == nil && h.lenders != nil {
 		pools := make([]string, len(backup.Pools))
 		for index, pool := range backup.Pools {
@@ -165,6 +168,7 @@ func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, opt
 	result.warnIf(counts.WithoutChannel > 0, "Recordings were skipped because their channel is missing, was deleted, or has another stream key than in the backup.")
 	result.warnIf(counts.WithoutFiles > 0, "Recordings were skipped because the archive lacks their files. They were purged or still in the spool, or archive.url is not the original's.")
 	result.warnIf(counts.Superseded > 0, "Recordings were skipped because a newer backup that was restored lacks them, so they may have been deleted. --revive adds them.")
+	result.warnIf(len(backup.UnverifiedBans) > 0, UnverifiedBansFormat, backup.UnverifiedBans)
 	result.warnIf(counts.InProgress > 0, "Recordings were skipped because this cluster has not yet ended them. Repeat the restore once they are ready.")
 	result.warnIf(counts.Created > 0 && !options.ReplacesOriginal, "%s", replacementAdvice)
 	result.warnIf(counts.Unfinished > 0,
@@ -175,6 +179,10 @@ func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, opt
 	}
 	return err
 }
+
+// UnverifiedBansFormat takes archive.Backup.UnverifiedBans.
+const UnverifiedBansFormat = "The shards of the channels %q did not answer during the backup, so it may list a banned broadcast as not withdrawn. " +
+	"Take another backup, or after a restore delete that broadcast's recordings and clips before you lift the ban."
 
 // replacementAdvice is in the result of a restore, and in the status.
 const replacementAdvice = "No restored recording is purged, even if it expires or is deleted, because the original cluster may still use its files. " +
