@@ -1517,7 +1517,14 @@ components:
         deleted_recordings:
           type: array
           description: Those that await their purge. A restore keeps them hidden, and purges them.
-          items: {type: object, required: [id, channel], properties: {id: {type: string}, channel: {$ref: "#/components/schemas/Name"}}}
+          items:
+            type: object
+            required: [id, channel]
+            properties:
+              id: {type: string}
+              channel: {$ref: "#/components/schemas/Name"}
+              evidence: {type: object, additionalProperties: true, description: "As in `recordings`, for evidence of a deleted channel, which admins can still export."}
+        unverified_bans: {type: array, items: {type: string}, description: "Channels whose shard did not answer, so that `withdrawn` may lack their latest ban."}
         unfinished_recordings:
           type: array
           description: Those in progress, which a restore only reports.
@@ -1538,6 +1545,7 @@ components:
                 type: array
                 items: {type: object, properties: {count: {type: integer}, duration_ns: {type: integer}, lost_duration_ns: {type: integer}, checksum: {type: string}}}
               has_mp4: {type: boolean}
+              mp4_checksum: {type: string}
               withdrawn: {type: boolean}
               signed: {type: boolean, description: It needs a playback token also in a public channel.}
               date_ns: {type: string}
