@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
@@ -186,5 +188,29 @@ func TestLostRecordingsLeaveTheLogDuringAnOutage(t *testing.T) {
 		require.Equal(t, []float64{12, 12}, []float64{ready.DurationSeconds, ready.GapSeconds})
 		_, metrics := a.FetchURL(a.findOwner().URL+"/metrics", time.Second)
 		require.Contains(t, metrics, "\nsparecast_archive_lost_segments_total 3\n")
+	})
+}
+
+func TestShortBanEndsAStreamAndKeepsItsLastParts(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.updateChannel(registry.ChannelUpdate{LatencyMode: new(channel.LatencyLow)})
+		banned := primaryEncoder.startEncoder(a.Cluster, a.Servers[0], "news", a.streamKey, time.Hour)
+		time.Sleep(11300 * time.Millisecond)
+		var lastPart string
+		for _, match := range partPattern.FindAllStringSubmatch(a.fetchOK(sourceDirectory+"index.m3u8"), -1) {
+			lastPart = cmp.Or(match[1], lastPart)
+		}
+		lastPart = a.fetchOK(sourceDirectory + lastPart)
+		a.setBan(true)
+		a.setBan(false)
+		select {
+		case answer := <-banned.answer:
+			require.Regexp(t, "^410 ", answer)
+		case <-time.After(3 * time.Second):
+			t.Fatal("the stream is still connected 3 s after the ban")
+		}
+		evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
+		require.True(t, strings.Contains(a.exportSource(evidence.ID), lastPart), "evidence of %v s lacks the last listed part", evidence.DurationSeconds)
 	})
 }

@@ -147,3 +147,16 @@ func TestBurstStaysPendingUntilItIsStoredOrLost(t *testing.T) {
 	require.Equal(t, []PageRef{{Count: len(r.Pending), Duration: r.GetDuration(), LostDuration: r.GetDuration()}}, lost.Pages)
 	require.Empty(t, lost.SelectListed().Pages, "the run of lost segments may still grow")
 }
+
+func TestUncommittedRenditionFallsBackToTheSourceWithItsPreroll(t *testing.T) {
+	o := newOwner(t)
+	o.saveSegment()
+	o.isDependent = true
+	o.saveSegment()
+	newest := o.log.AnswerQuery(o.timeline, nil, Query{NeedsRecents: true}).Recents[1]
+	require.Less(t, o.timeline.GetCompleteSequence(), o.timeline.GetNextSequence())
+	o.wait(10 * time.Second)
+	committed := o.log.AnswerQuery(o.timeline, nil, Query{NeedsRecents: true}).Recents[1]
+	require.Contains(t, committed.LiveNames[1], "~")
+	require.Equal(t, committed, newest)
+}

@@ -20,17 +20,18 @@ import (
 
 // owner commits as a shard does, for one channel without workers.
 type owner struct {
-	t          require.TestingT
-	settings   *timeline.Settings
-	timeline   *timeline.Channel
-	log        Log
-	now        time.Duration
-	revision   int64
-	version    byte
-	duration   time.Duration // Of a segment.
-	broadcast  int
-	index      int64
-	isRecorded bool
+	t           require.TestingT
+	settings    *timeline.Settings
+	timeline    *timeline.Channel
+	log         Log
+	now         time.Duration
+	revision    int64
+	version     byte
+	duration    time.Duration // Of a segment.
+	broadcast   int
+	index       int64
+	isRecorded  bool
+	isDependent bool
 	// expected has, by sequence number, the segments that were saved while isRecorded was set.
 	expected       map[int64]bool
 	finished       []Recording
@@ -75,7 +76,7 @@ func (o *owner) saveSegment() {
 	source := timeline.Source{
 		Broadcast: fmt.Sprint("b", o.broadcast), Index: o.index, IsTakeover: true,
 		Object: object.Ref{Key: object.Key{Channel: 1, Revision: o.revision + 1, Nonce: uint64(o.revision)}, Size: 1000},
-		Info:   media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: o.duration, Opaque: true},
+		Info:   media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: o.duration, Dependent: o.isDependent, Opaque: true},
 	}
 	_, records, err := o.timeline.ProposeSource(source, o.now, func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} })
 	require.NoError(o.t, err)
