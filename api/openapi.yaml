@@ -259,7 +259,7 @@ paths:
     get:
       operationId: listEvidence
       tags: [recordings]
-      summary: List the last minutes of the source before each of a channel's bans
+      summary: List the last minutes of the source before each of a channel's bans, also for a day after its deletion
       parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/recordingLimit"}]
       responses:
         "200":
@@ -1465,10 +1465,10 @@ components:
         started_at: {type: string, format: date-time}
         duration_seconds: {type: number, description: "While recording, 0 if the channel's owner did not answer."}
         gap_seconds: {type: number, description: The part of the duration that was lost. Absent if 0.}
-        withdrawn: {type: boolean, description: A ban has hidden it from viewers for good. Absent if false.}
+        withdrawn: {type: boolean, description: "A ban has hidden it from viewers for good, because its broadcast had a segment in the `retention` before. Absent if false."}
         recording: {type: string, description: The recording that a clip was cut from.}
         playlist_url: {type: string, description: "Absent for evidence. While recording, it is the rewindable live stream."}
-        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic. That of evidence needs an admin token. If the sample rate or channel count changes, each has its own audio track, the newest first."}
+        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic or has over 4 GB. That of evidence needs an admin token. If the sample rate or channel count changes, each has its own audio track, the newest first."}
         export_url: {type: string, description: "The source as MPEG-TS, for admins."}
     Backup:
       type: object
@@ -1545,7 +1545,8 @@ components:
                 type: array
                 items: {type: object, properties: {count: {type: integer}, duration_ns: {type: integer}, lost_duration_ns: {type: integer}, checksum: {type: string}}}
               has_mp4: {type: boolean}
-              mp4_checksum: {type: string}
+              mp4_tag: {type: string}
+              mp4_chunked_size: {type: integer}
               withdrawn: {type: boolean}
               signed: {type: boolean, description: It needs a playback token also in a public channel.}
               date_ns: {type: string}

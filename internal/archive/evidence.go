@@ -3,7 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,15 +22,8 @@ import (
 // It covers the end of the broadcast, the commit of the ban and the copy to the spool.
 const CopyTime time.Duration = timing.Failover + 2*timing.Failure
 
-func formatMP4Key(item *catalog.Item) string {
-	if item.MP4Checksum == 0 {
-		return item.GetDirectory() + "/" + mp4FileName
-	}
-	return fmt.Sprintf("%s/%016x.mp4", item.GetDirectory(), item.MP4Checksum)
-}
-
-// saveEvidenceMP4 builds the MP4 file from the stored segments of item, and sets its fields for that. The file is named
-// by its content, because a former owner may still write its own.
+// saveEvidenceMP4 builds the MP4 file from the stored segments of item, and sets its fields for that. Files
+// with other bytes get other keys, because a former owner may still write its own.
 func (s *Service) saveEvidenceMP4(ctx context.Context, item *catalog.Item) error {
 	if stored := s.catalog.FindItem(item.ID); stored != nil && stored.State != catalog.StateWriting {
 		return nil
@@ -41,9 +34,11 @@ func (s *Service) saveEvidenceMP4(ctx context.Context, item *catalog.Item) error
 		return err
 	}
 	_, size := (&selection{Playlist: *playlist}).sumEntries()
-	if size > s.options.MaxClipBytes {
+	isLarge, hasTag := size > s.options.MaxClipBytes, s.options.Format.GetVersion() >= recording.HistoryVersion
+	if isLarge && !hasTag || size > mp4.MaxSourceSize {
 		return nil
 	}
+	size = min(size, s.options.MaxClipBytes)
 	// One evidence at a time waits for clipBytes, so a mass ban leaves clips their turn.
 	if err := s.evidenceSlot.Acquire(ctx, 1); err != nil {
 		return err
@@ -53,44 +48,71 @@ func (s *Service) saveEvidenceMP4(ctx context.Context, item *catalog.Item) error
 		return err
 	}
 	defer s.clipBytes.Release(size)
-	streams, err := s.readStreams(ctx, x, playlist.Entries)
-	if err != nil {
+	if isLarge {
+		err = s.saveChunkedMP4(ctx, x, playlist.Entries)
+	} else {
+		err = s.saveWholeMP4(ctx, x, playlist.Entries, hasTag)
+	}
+	switch item.HasMP4 = err == nil; {
+	case errors.Is(err, spool.ErrFull): // The segments can be exported now, which may be urgent.
+		s.options.Logger.Warn("the spool is full, so evidence has no MP4 file", "channel", item.ChannelName, "id", item.ID.String())
+	case !errors.Is(err, mp4.ErrNoFile):
 		return err
 	}
-	file := s.buildMP4(item, playlist.Entries, streams)
-	if file == nil {
-		return nil
-	}
-	if s.options.Format.GetVersion() >= recording.HistoryVersion {
-		item.MP4Checksum = object.ComputeChecksum(file)
-	}
-	err = s.storage.putFile(ctx, formatMP4Key(item), file, selectPutMode(item, spool.ClassMedia))
-	if item.HasMP4 = err == nil; errors.Is(err, spool.ErrFull) { // The segments can be exported now, which may be urgent.
-		s.options.Logger.Warn("the spool is full, so evidence has no MP4 file", "channel", item.ChannelName, "id", item.ID.String())
-		return nil
-	}
-	return err
+	return nil
 }
 
-// readStreams leaves the stream of a lost or corrupt source empty.
-func (s *Service) readStreams(ctx context.Context, x *index, entries []recording.Entry) ([]mp4.Segment, error) {
+func (s *Service) saveWholeMP4(ctx context.Context, x *index, entries []recording.Entry, hasTag bool) error {
 	streams := make([]mp4.Segment, len(entries))
-	group, ctx := errgroup.WithContext(ctx)
+	group, readCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelFiles)
-	for position, entry := range entries {
-		if entry.IsLost() || entry.IsOpaque {
-			continue
-		}
-		group.Go(func() error {
-			content, err := s.readMedia(ctx, x, x.FirstSequence+int64(position), media.SourceName)
-			if errors.Is(err, ErrNotFound) {
-				return nil
-			} else if err == nil {
-				streams[position].Stream, _ = mpegts.Demux(content.Bytes()) // Ingest has validated it.
-				content.Release()
-			}
+	for position := range entries {
+		group.Go(func() (err error) {
+			streams[position].Stream, err = s.readStream(readCtx, x, entries, position)
 			return err
 		})
 	}
-	return streams, group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	file := s.buildMP4(x.item, entries, streams)
+	if file == nil {
+		return mp4.ErrNoFile
+	} else if hasTag {
+		x.item.MP4Tag = object.ComputeChecksum(file)
+	}
+	return s.storage.putFile(ctx, formatMP4Key(x.item), file, selectPutMode(x.item, spool.ClassMedia))
+}
+
+func (s *Service) saveChunkedMP4(ctx context.Context, x *index, entries []recording.Entry) error {
+	x.item.MP4Tag = max(1, rand.Uint64()) // The content is not known before its first chunk is stored.
+	output := &chunkWriter{putChunk: func(index int64, data []byte) error {
+		return s.storage.putFile(ctx, formatMP4ChunkKey(x.item, index), data, selectPutMode(x.item, spool.ClassMedia))
+	}}
+	hasVideo := make([]bool, len(entries))
+	err := mp4.Write(output, len(entries), func(position int) (segment mp4.Segment, err error) {
+		segment.Stream, err = s.readStream(ctx, x, entries, position)
+		hasVideo[position], segment.Discontinuity = segment.Video != nil, entries[position].Discontinuity || position > 0 && !hasVideo[position-1]
+		return segment, err
+	})
+	if err == nil {
+		err = output.flushChunk()
+	}
+	x.item.MP4ChunkedSize = output.size
+	return err
+}
+
+// readStream returns an empty stream for a source that is lost or corrupt.
+func (s *Service) readStream(ctx context.Context, x *index, entries []recording.Entry, position int) (stream mpegts.Stream, err error) {
+	if entries[position].IsLost() || entries[position].IsOpaque {
+		return stream, nil
+	}
+	content, err := s.readMedia(ctx, x, x.FirstSequence+int64(position), media.SourceName)
+	if errors.Is(err, ErrNotFound) {
+		return stream, nil
+	} else if err == nil {
+		stream, _ = mpegts.Demux(content.Bytes()) // Ingest has validated it.
+		content.Release()
+	}
+	return stream, err
 }

@@ -199,7 +199,7 @@ func (s *Service) OpenMP4(ctx context.Context, id string) (origin.ArchivedFile, 
 	if err != nil {
 		return origin.ArchivedFile{}, err
 	}
-	return s.openStoredFile(ctx, formatMP4Key(item), "video/mp4")
+	return s.openMP4File(ctx, item)
 }
 
 // OpenSource returns the size of an item's source segments, and a function that writes them in order.

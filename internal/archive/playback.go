@@ -45,7 +45,7 @@ func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, p
 	window, view, isPlaylist := hls.ParseFileName(name)
 	switch {
 	case path == mp4FileName && item.HasMP4:
-		return s.openStoredFile(ctx, formatMP4Key(item), "video/mp4")
+		return s.openMP4File(ctx, item)
 	case directory == hls.SegmentDirectory:
 		return s.openSegment(ctx, item, name)
 	case path != hls.MultivariantFileName && (!isPlaylist || window != 0 || view > timeline.ViewFilled):

@@ -258,7 +258,7 @@ func (r *recorder) markReady(state recording.Recording) (err error) {
 			return false
 		}
 		item.State, item.Pages, item.FirstSequence, item.Date, item.WrittenAt = catalog.StateReady, ready.Pages, ready.FirstSequence, ready.Date, now
-		item.HasMP4, item.MP4Checksum = ready.HasMP4, ready.MP4Checksum
+		item.HasMP4, item.MP4Tag, item.MP4ChunkedSize = ready.HasMP4, ready.MP4Tag, ready.MP4ChunkedSize
 		item.IsWithdrawn = item.IsWithdrawn || !state.IsEvidence && state.Ban.End != 0
 		return true
 	}), state.ID)

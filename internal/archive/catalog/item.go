@@ -49,7 +49,9 @@ type Item struct {
 	FirstSequence int64               `json:"first_sequence"`
 	Pages         []recording.PageRef `json:"pages"`
 	HasMP4        bool                `json:"has_mp4,omitempty"`
-	MP4Checksum   uint64              `json:"mp4_checksum,string,omitempty"` // Names the MP4 file, unless it is 0.
+	MP4Tag        uint64              `json:"mp4_tag,string,omitempty"` // Names the MP4 file, unless it is 0.
+	// MP4ChunkedSize is the size of an MP4 file that is stored in chunks, or 0.
+	MP4ChunkedSize int64 `json:"mp4_chunked_size,omitempty"`
 	// IsDeletedByRequest tells deleted evidence from that of a deleted channel, which admins can still read.
 	IsDeletedByRequest bool `json:"-"`
 	// IsWithdrawn is set if a ban has hidden the item's broadcast for good.
@@ -86,7 +88,8 @@ func (i *Item) CodeFields(c *wire.Codec) {
 	if c.Version() >= accessVersion {
 		wire.Bool(c, &i.IsSigned)
 		wire.Int(c, &i.FirstRevision)
-		wire.Fixed(c, &i.MP4Checksum)
+		wire.Fixed(c, &i.MP4Tag)
+		wire.Int(c, &i.MP4ChunkedSize)
 		wire.Bool(c, &i.IsDeletedByRequest)
 	}
 }

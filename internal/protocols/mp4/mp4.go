@@ -30,6 +30,29 @@ type Segment struct {
 // size may change. An audio track has one sample rate and channel count, so each gets its own track. Browsers play only
 // the first, which has the most frames (journal/bugs/mp4-loses-sound.md).
 func Join(segments []Segment) ([]byte, error) {
+	presentation, err := buildPresentation(segments, new(frameEncoder).describePayload)
+	if err != nil {
+		return nil, err
+	}
+	const indexBytesPerSample = 32
+	size := 0
+	for _, track := range presentation.Tracks {
+		for _, sample := range track.Samples {
+			size += int(sample.PayloadSize) + indexBytesPerSample
+		}
+	}
+	file := bytes.NewBuffer(make([]byte, 0, size))
+	if err := presentation.Marshal(file); err != nil {
+		return nil, fmt.Errorf("write MP4: %w", err)
+	}
+	return file.Bytes(), nil
+}
+
+// payloadFunc returns the size of a video frame in the file, and the function that returns its bytes.
+type payloadFunc func(frame media.Sample) (size uint32, getPayload func() ([]byte, error))
+
+// buildPresentation reads only the first maxHeaderSize bytes of a slice, except through describePayload.
+func buildPresentation(segments []Segment, describePayload payloadFunc) (*pmp4.Presentation, error) {
 	video, audio := joinSamples(segments)
 	if len(video) == 0 {
 		return nil, errors.New("segments have no video frame")
@@ -40,7 +63,7 @@ func Join(segments []Segment) ([]byte, error) {
 		}
 	}
 	startPTS := slices.MinFunc(video, media.ComparePTS).PTS
-	videoTrack, err := buildVideoTrack(video, startPTS)
+	videoTrack, err := buildVideoTrack(video, startPTS, describePayload)
 	if err != nil {
 		return nil, err
 	}
@@ -58,17 +81,7 @@ func Join(segments []Segment) ([]byte, error) {
 	for index, track := range presentation.Tracks {
 		track.ID = 1 + index
 	}
-	const indexBytesPerSample = 32
-	var file bytes.Buffer
-	size := 0
-	for _, sample := range slices.Concat(video, audio) {
-		size += len(sample.Data) + indexBytesPerSample
-	}
-	file.Grow(size)
-	if err := presentation.Marshal(&file); err != nil {
-		return nil, fmt.Errorf("write MP4: %w", err)
-	}
-	return file.Bytes(), nil
+	return &presentation, nil
 }
 
 // joinSamples puts all samples on one timeline. After a discontinuity, the next frame follows at once.
@@ -106,33 +119,41 @@ func splitUnits(accessUnit []byte) (units [][]byte) {
 
 func getUnitType(unit []byte) h264syntax.NALUType { return h264syntax.NALUType(unit[0] & 0x1f) }
 
-func buildVideoTrack(frames []media.Sample, startPTS int64) (*pmp4.Track, error) {
+// frameEncoder reuses one buffer. The writer has consumed a payload when it asks for the next one.
+type frameEncoder struct{ payload []byte }
+
+func (e *frameEncoder) describePayload(frame media.Sample) (size uint32, getPayload func() ([]byte, error)) {
 	const lengthSize = 4
+	units := splitUnits(frame.Data)
+	for _, unit := range units {
+		size += uint32(lengthSize + len(unit))
+	}
+	return size, func() ([]byte, error) {
+		e.payload = e.payload[:0]
+		for _, unit := range units {
+			e.payload = append(binary.BigEndian.AppendUint32(e.payload, uint32(len(unit))), unit...)
+		}
+		return e.payload, nil
+	}
+}
+
+func buildVideoTrack(frames []media.Sample, startPTS int64, describePayload payloadFunc) (*pmp4.Track, error) {
 	codec := new(codecs.H264)
 	track := &pmp4.Track{TimeScale: media.TicksPerSecond, TimeOffset: int32(frames[0].DTS - startPTS), Codec: codec}
-	var payload []byte // The writer has consumed it when it asks for the next one.
 	lastDuration := max(1, h264.EstimateFrameTicks(frames))
 	for index, frame := range frames {
-		units := splitUnits(frame.Data)
 		sample := &pmp4.Sample{Duration: uint32(lastDuration), PTSOffset: int32(frame.PTS - frame.DTS), IsNonSyncSample: index > 0 && !frame.IsKeyframe}
 		if index+1 < len(frames) {
 			sample.Duration = uint32(max(1, frames[index+1].DTS-frame.DTS))
 		}
-		for _, unit := range units {
-			sample.PayloadSize += uint32(lengthSize + len(unit))
+		for _, unit := range splitUnits(frame.Data) {
 			if unitType := getUnitType(unit); unitType == h264syntax.NALUTypeSPS && codec.SPS == nil {
 				codec.SPS = unit
 			} else if unitType == h264syntax.NALUTypePPS && codec.PPS == nil {
 				codec.PPS = unit
 			}
 		}
-		sample.GetPayload = func() ([]byte, error) {
-			payload = payload[:0]
-			for _, unit := range units {
-				payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(unit))), unit...)
-			}
-			return payload, nil
-		}
+		sample.PayloadSize, sample.GetPayload = describePayload(frame)
 		track.Samples = append(track.Samples, sample)
 	}
 	if codec.SPS == nil || codec.PPS == nil {

@@ -18,7 +18,7 @@ const notices = {
   'interrupted': ['Interrupted', 'Waiting for the broadcaster. The video continues by itself.'],
   'ended': ['Ended', 'The broadcast has ended. The next one starts here by itself.'],
   'unknown': ['Not found', 'There is no channel with this name. Check the address.'],
-  'no-recording': ['Not found', 'There is no such recording. It may have been deleted.'],
+  'no-recording': ['Not found', 'There is no such recording. It may have been deleted, or hidden by a ban.'],
   'gone': ['Unavailable', 'This channel has been deleted or disabled.'],
   'refused': ['Private', 'This channel is private, and this link does not give access to it. Ask the site for a new link.'],
   'expired': ['Expired', 'This link has expired. Ask the site for a new link.'],
