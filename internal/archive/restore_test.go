@@ -160,7 +160,7 @@ func TestEvidenceOfADeletedChannelStaysReadableAfterARestore(t *testing.T) {
 	for _, id := range []recording.ID{readable, deleted} {
 		original.addItem(catalog.Item{
 			ID: id, Kind: catalog.KindEvidence, State: catalog.StateReady, Channel: deletedID, WrittenAt: 1, DeletedAt: 1, IsDeletedByRequest: id == deleted,
-			HasMP4: true, MP4Checksum: 1<<63 + 1, Pages: []recording.PageRef{{Count: 1, Duration: time.Second, Checksum: 1}},
+			HasMP4: true, MP4Tag: 1<<63 + 1, Pages: []recording.PageRef{{Count: 1, Duration: time.Second, Checksum: 1}},
 		})
 	}
 	restored := original.newCopy()
@@ -170,7 +170,7 @@ func TestEvidenceOfADeletedChannelStaysReadableAfterARestore(t *testing.T) {
 	for _, f := range []*fixture{original, restored, twiceRestored} {
 		item, err := f.findAdminItem(t.Context(), readable.String())
 		require.NoError(t, err)
-		require.True(t, item.MP4Checksum == 1<<63+1 && item.DeletedAt != 0)
+		require.True(t, item.MP4Tag == 1<<63+1 && item.DeletedAt != 0)
 		_, err = f.findAdminItem(t.Context(), deleted.String())
 		require.ErrorIs(t, err, ErrNotFound)
 	}
