@@ -1466,6 +1466,7 @@ components:
         duration_seconds: {type: number, description: "While recording, 0 if the channel's owner did not answer."}
         gap_seconds: {type: number, description: The part of the duration that was lost. Absent if 0.}
         withdrawn: {type: boolean, description: "A ban has hidden it from viewers for good, because its broadcast had a segment in the `retention` before. Absent if false."}
+        signed: {type: boolean, description: "Viewers need a playback token, because the channel is signed or was when this was saved. Absent if false."}
         recording: {type: string, description: The recording that a clip was cut from.}
         playlist_url: {type: string, description: "Absent for evidence. While recording, it is the rewindable live stream."}
         mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic or has over 4 GB. That of evidence needs an admin token. If the sample rate or channel count changes, each has its own audio track, the newest first."}

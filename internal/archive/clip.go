@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (s *Service) CreateClip(ctx context.Context, target channel.Channel, reques
 	} else if err := validate(); errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
 		return Summary{}, errors.Join(err, s.markDeleted(ctx, item.ID))
 	}
-	return summarizeItem(&item), nil
+	return s.summarizeItem(cmp.Or(s.catalog.FindItem(item.ID), &item)), nil
 }
 
 // validateClipOrigin fails if the channel was banned since target was read, or the recording parentID deleted.

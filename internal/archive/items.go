@@ -35,13 +35,14 @@ type Summary struct {
 	// Withdrawn says that a ban has hidden the broadcast for good.
 	Withdrawn bool   `json:"withdrawn,omitempty"`
 	Recording string `json:"recording,omitempty"` // That a clip was cut from.
+	Signed    bool   `json:"signed,omitempty"`    // Viewers need a playback token.
 	// PlaylistURL is empty for evidence, whose MP4URL needs an admin token, as every ExportURL does.
 	PlaylistURL string `json:"playlist_url,omitempty"`
 	MP4URL      string `json:"mp4_url,omitempty"`
 	ExportURL   string `json:"export_url"`
 }
 
-func summarizeItem(item *catalog.Item) Summary {
+func (s *Service) summarizeItem(item *catalog.Item) Summary {
 	sum, exportPath := recording.SumPages(item.Pages), "/v1/recordings/"+item.ID.String()
 	summary := Summary{
 		ID: item.ID.String(), Channel: item.ChannelName, State: "ready", StartedAt: item.GetDate().Truncate(time.Millisecond), Withdrawn: item.IsWithdrawn,
@@ -49,6 +50,7 @@ func summarizeItem(item *catalog.Item) Summary {
 	}
 	mp4URL := exportPath + "/" + mp4FileName
 	if item.Kind != catalog.KindEvidence {
+		summary.Signed = s.describeAccess(item).IsSigned
 		summary.PlaylistURL, mp4URL = formatURL(item, hls.MultivariantFileName), formatURL(item, mp4FileName)
 	}
 	if item.HasMP4 {
@@ -63,17 +65,17 @@ func summarizeItem(item *catalog.Item) Summary {
 // describeItem asks the owner about an unfinished recording. Without an answer, that has no duration.
 func (s *Service) describeItem(ctx context.Context, item *catalog.Item) Summary {
 	if item.State != catalog.StateWriting {
-		return summarizeItem(item)
+		return s.summarizeItem(item)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
 	x, err := s.readIndex(ctx, item)
 	if err == nil && x.item.State == catalog.StateReady {
-		ready := summarizeItem(x.item)
+		ready := s.summarizeItem(x.item)
 		ready.Withdrawn = ready.Withdrawn || item.IsWithdrawn
 		return ready
 	}
-	summary := summarizeItem(item)
+	summary := s.summarizeItem(item)
 	if summary.State = "recording"; err == nil {
 		summary.DurationSeconds, summary.GapSeconds = x.GetDuration().Seconds(), recording.SumPages(x.Pages).LostDuration.Seconds()
 	}

@@ -106,7 +106,7 @@ func newRecorder(ctx context.Context, s *Service, group *sync.WaitGroup, queues 
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.item = catalog.Item{
 		ID: state.ID, Kind: catalog.KindRecording, ChannelName: work.ChannelName, Channel: work.Channel,
-		Order: int64(state.Window), Window: state.Window, FirstSequence: state.FirstSequence, Date: state.Date,
+		Order: int64(state.Window), Window: state.Window, FirstSequence: state.FirstSequence, Date: state.Date, FirstRevision: state.FirstRevision,
 	}
 	if state.IsEvidence {
 		r.item.Kind, r.queue = catalog.KindEvidence, queues.evidence

@@ -146,7 +146,11 @@ func (m *Manager) proposeRecordings(p *proposal) {
 		if record := p.records[index]; record.Kind == timeline.KindSource && version >= recording.MinVersion {
 			if settings, exists := m.options.Registry.GetChannel(record.Channel); exists {
 				state := s.channels[record.Channel]
-				for _, change := range state.recordings.ProposeBoundaries(state.log, record.Sequence, settings.Record, version, createRecordingID) {
+				changes := state.recordings.ProposeBoundaries(state.log, record.Sequence, settings.Record, version, createRecordingID)
+				if len(changes) == 0 && version >= recording.HistoryVersion {
+					changes = state.recordings.ProposePublicStart(&record, &settings, createRecordingID)
+				}
+				for _, change := range changes {
 					p.records = append(p.records, change.NewRecord(record.Channel))
 				}
 			}

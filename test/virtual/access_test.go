@@ -71,6 +71,9 @@ func (a *archiveCluster) requireAccess(anonymousStatus int, items ...archive.Sum
 	a.t.Helper()
 	directory, _ := createPlaybackToken(a.Cluster, "1h")
 	for _, item := range items {
+		current, err := a.Admin.GetRecording(a.t.Context(), item.ID)
+		require.NoError(a.t, err)
+		require.Equal(a.t, anonymousStatus == http.StatusForbidden, current.Signed)
 		itemPath := "r~" + item.ID + "/"
 		playlist := requireStatusEverywhere(a.Cluster, http.StatusOK, directory+itemPath+"source/index.m3u8")
 		for _, file := range []string{"master.m3u8", "source/index.m3u8", regexp.MustCompile(`segments/.*`).FindString(playlist)} {
@@ -204,4 +207,27 @@ func TestLiveMediaOfASignedPeriodStaysSigned(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBroadcastThatBecomesPublicContinuesInAPublicRecording(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.setPolicy(channel.PlaybackSigned)
+		finish := a.startBroadcast("first", 8)
+		time.Sleep(9 * time.Second)
+		signed := []archive.Summary{a.cutClip(archive.ClipRequest{DurationSeconds: 4})}
+		a.setPolicy(channel.PlaybackPublic)
+		requireStatusEverywhere(a.Cluster, http.StatusForbidden, "/hls/news/rewind.m3u8")
+		time.Sleep(10 * time.Second)
+		rewind := requireStatusEverywhere(a.Cluster, http.StatusOK, "/hls/news/rewind.m3u8")
+		signed = append(signed, a.cutClip(archive.ClipRequest{DurationSeconds: 16}))
+		public := a.cutClip(archive.ClipRequest{DurationSeconds: 12})
+		finish()
+		recordings := a.waitUntilReady(catalog.KindRecording, 2)
+		require.Contains(t, rewind, recordings[0].ID)
+		a.requireSources(recordings[0], a.saved[3:])
+		a.requireAccess(http.StatusOK, recordings[0], public)
+		a.requireAccess(http.StatusForbidden, append(signed, recordings[1])...)
+	})
 }

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"path"
@@ -259,16 +260,22 @@ func TestAudioOnlyVariantNeedsNoWorker(t *testing.T) {
 
 				text := fetchText(c, "/hls/news/sound/index.m3u8")
 				var segments, parts [][]byte
+				var joinedParts []byte
 				for _, match := range audioURIPattern.FindAllStringSubmatch(text, -1) {
 					uriPath := path.Join("/hls/news/sound", match[1]+match[2])
 					audio := []byte(fetchText(c, uriPath))
-					expected, err := mpegts.ExtractAudio([]byte(fetchText(c, strings.Replace(uriPath, "audio.", "", 1))))
+					extract := mpegts.ExtractAudio
+					if mode == channel.LatencyLow && (len(segments) > 0 || match[1] != "") {
+						extract = mpegts.ExtractPartAudio
+					}
+					expected, err := extract([]byte(fetchText(c, strings.Replace(uriPath, "audio.", "", 1))))
 					require.NoError(t, err)
 					require.Equal(t, expected, audio)
 					if match[1] != "" {
-						parts = append(parts, audio)
+						parts, joinedParts = append(parts, audio), append(joinedParts, audio...)
 					} else {
-						segments = append(segments, audio)
+						require.True(t, joinedParts == nil || bytes.Equal(joinedParts, audio), "%s is not its parts", uriPath)
+						segments, joinedParts = append(segments, audio), nil
 					}
 				}
 				require.GreaterOrEqual(t, len(segments), 3, text)

@@ -29,3 +29,6 @@ func (c *Channel) GetCurrentEntry(sequence int64, rendition int) ListedEntry {
 	listed.NeedsIDR = c.windowID != 0 && (len(listed.Preroll) > 0 || s.Info.Recovers)
 	return listed
 }
+
+// GetSourceRevision returns the Key.Revision of the source of a record of KindSource.
+func (r *Record) GetSourceRevision() int64 { return r.source.Object.Revision }

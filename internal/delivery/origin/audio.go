@@ -8,14 +8,18 @@ import (
 )
 
 // extractAudio returns the audio of a segment or part. It is made for each request, so no worker or stored copy is needed.
-func (o *Origin) extractAudio(ctx context.Context, data []byte) ([]byte, error) {
+func (o *Origin) extractAudio(ctx context.Context, data []byte, hasParts bool) ([]byte, error) {
 	select {
 	case o.joins <- struct{}{}:
 		defer func() { <-o.joins }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	audio, err := mpegts.ExtractAudio(data)
+	extract := mpegts.ExtractAudio
+	if hasParts {
+		extract = mpegts.ExtractPartAudio
+	}
+	audio, err := extract(data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: audio of the segment: %w", errNotFound, err)
 	}

@@ -109,7 +109,7 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 		data = data[response.pieces[0].Offset:][:response.pieces[0].Size]
 	}
 	if response.isAudio {
-		if data, err = o.extractAudio(r.Context(), data); err != nil {
+		if data, err = o.extractAudio(r.Context(), data, response.isPart || refs[0].IsChained()); err != nil {
 			return err
 		}
 	}

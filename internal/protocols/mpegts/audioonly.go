@@ -1,6 +1,11 @@
 package mpegts
 
-import "github.com/pocket-arena/sparecast/internal/media"
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
 
 // ExtractAudio returns a segment or part without its video track. The audio keeps its timestamps and
 // continuity counters, so the results of consecutive segments are continuous. Without audio, it has only the tables.
@@ -23,3 +28,41 @@ func ExtractAudio(data []byte) ([]byte, error) {
 type audioCollector struct{ frameCollector }
 
 func (*audioCollector) WriteVideo(media.Sample) error { return nil }
+
+// ExtractPartAudio is ExtractAudio for a part, or for a segment that consists of parts. Its result for the segment is the
+// concatenation of its results for the parts, because it starts again wherever a part can begin.
+func ExtractPartAudio(data []byte) (audio []byte, _ error) {
+	start, hasTables := 0, false
+	for offset := 0; offset+2*PacketSize <= len(data); offset += PacketSize {
+		if !canStartPart(data[offset:]) {
+			continue
+		}
+		if hasTables {
+			piece, err := ExtractAudio(data[start:offset])
+			if err != nil {
+				return nil, err
+			}
+			audio, start = append(audio, piece...), offset
+		}
+		hasTables = true
+	}
+	last, err := ExtractAudio(data[start:])
+	return append(audio, last...), err
+}
+
+// canStartPart reports whether data, which has at least two packets, starts with PAT and PMT, and continues no frame of its two tracks.
+func canStartPart(data []byte) bool {
+	const startFlag, pmtTableOffset, firstTrackPID, nullPID = 0x40, PacketSize + 5, 0x20, pidMask
+	getPID := func(packet []byte) uint16 { return binary.BigEndian.Uint16(packet[1:]) & pidMask }
+	if getPID(data) != patPID || data[PacketSize+1]&startFlag == 0 || data[pmtTableOffset] != tableIDPMT {
+		return false
+	}
+	for seen := []uint16{getPID(data[PacketSize:])}; len(data) >= PacketSize && len(seen) < 3; data = data[PacketSize:] {
+		if pid := getPID(data); pid >= firstTrackPID && pid != nullPID && !slices.Contains(seen, pid) {
+			if seen = append(seen, pid); data[1]&startFlag == 0 {
+				return false
+			}
+		}
+	}
+	return true
+}

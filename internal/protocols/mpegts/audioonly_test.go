@@ -43,3 +43,12 @@ func BenchmarkExtractAudio(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+// This muxer repeats its tables inside frames.
+func TestPartAudioLosesNoFrameAtRepeatedTables(t *testing.T) {
+	source := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=s=320x180 -f lavfi -i sine=r=48000 -t 2 -c:v libx264 -c:a aac -pat_period 0.01 -muxrate 2M -f mpegts -")
+	audio, err := mpegts.ExtractPartAudio(source)
+	require.NoError(t, err)
+	expected := mpegtstest.RunFFmpeg(t, source, "-copyts -f mpegts -i - -map 0:a -f framecrc -")
+	require.Equal(t, string(expected), string(mpegtstest.RunFFmpeg(t, audio, "-copyts -f mpegts -i - -map 0 -f framecrc -")))
+}
