@@ -106,6 +106,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [origin-throughput](origin-throughput.md): playlists per core
 - [edge-timeouts](edge-timeouts.md): wait limits, whole segments and routing by holder
 - [edge-cache](edge-cache.md): an nginx edge that never goes backward
+- [signed-media](signed-media.md): what was saved for members stays signed in a public channel
 - [private-playback](private-playback.md): tokens in the path, and an edge that checks its hits
 
 ## Overload and operations

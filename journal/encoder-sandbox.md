@@ -17,7 +17,7 @@ Only the last was built.
 | Seccomp alone | It cannot see paths, and the loader must open libraries. |
 | **A disposable thread restricts itself with both, and starts the program** | Chosen. `Pdeathsig` already needed a locked thread per process. |
 
-That thread is in the program's Landlock domain. So the worker is undumpable, the thread drops its capabilities, and the filter has no `ptrace` or `process_vm_readv`. The program can still signal that thread, and so kill its worker, which the cluster tolerates.
+That thread is in the program's Landlock domain. So the worker is undumpable, the thread drops its capabilities, and the filter has no `ptrace` or `process_vm_readv`. The filter also [refuses signals to that thread](bugs/encoder-can-kill-its-worker.md).
 `go-seccomp-bpf` supplies only the numbers of the calls. By reading, its assembler has no masked comparison and does not reload the call's number after a failed condition.
 
 ## Kernels that lack a mechanism

@@ -35,4 +35,4 @@ A tshark capture on loopback of one encrypted SRT stream and one RTMPS stream (1
 
 ## Limit
 
-From reading the protocol, not from a trial: SRT's key message has no challenge, and AES-CTR authenticates no packet, so someone who has recorded a session can replay it until the key is rotated. A cache of salts would protect only the server that saw the original. The manual says so.
+SRT's key message has no challenge, and AES-CTR authenticates no packet, so someone who has recorded a session can replay it until the key is rotated. [The options](bugs/srt-session-can-be-replayed.md) were rejected, and the manual says so.

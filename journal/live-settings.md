@@ -19,4 +19,4 @@ A server on which an override is invalid, such as a webhook without its secret, 
 etcd reads its files at each handshake, from copies in memory, which `dup3` replaces. It reads the authority once, so `tls.ca` still needs a restart.
 
 **`init`.** With the origin secret alone, a new cluster's watch page and `/metrics` would answer 403 until an edge exists, and the scripts of 0.3.1 would break.
-So `init` also writes `allow_direct_playback`, which one command turns off.
+So `init` also writes `allow_direct_playback`, which one command turns off. Since format 5 it [no longer opens `/metrics`](bugs/metrics-open-by-default.md).

@@ -34,13 +34,13 @@ They are no secret. Binding tokens to the stream key instead would end them at i
 | `auth_request` refuses | It knows only 401 and 403, so a ban's 410 and the JSON errors are lost. A failed check would stop all viewers. |
 | **The check names a cache scope, and refuses nothing** | Chosen. A request without a scope gets a key of its own, and the origin answers it. |
 
-The scope is the channel's ID, so a token of a deleted channel shares nothing with its successor while the edge still remembers it.
-It also [changes when a ban is lifted](bugs/edge-serves-banned-media-after-the-lift.md).
+The scope is a hash of the channel's ID, of whether the token is valid, and of the revisions below which objects are refused:
+[a ban's end](bugs/edge-serves-banned-media-after-the-lift.md) and [a signed period's](signed-media.md). The check of a path under `r~ID/` [covers that item](bugs/edge-serves-deleted-clip.md).
 A miss is fetched with one viewer's token, which may just have expired or been revoked, so that 403 is not stored.
-A valid token is remembered for 5 s, or until its expiry. Each viewer thus costs the origins about one empty response in 8 s.
+A valid token is remembered for [2 to 3 s](bugs/edge-applies-ban-late.md), or until its expiry. Each viewer thus costs the origins about one empty response in 4 s.
 
 Requests without a token are checked too, once a second per channel. Otherwise a channel that becomes signed would keep its cached segments public for 5 minutes, and parts have guessable names.
-Their playlists expire as soon, and skip the check. If the check fails, such a request uses the cache, which holds only what was public.
+Their playlists expire as soon, and skip the check. If no origin answers the check, [the edge answers 503](bugs/edge-serves-unchecked-segments.md).
 
 CPU time of one nginx worker per cache hit, with `wrk` over loopback, in three alternating runs on a shared machine:
 
@@ -50,3 +50,12 @@ CPU time of one nginx worker per cache hit, with `wrk` over loopback, in three a
 | Segment of about 200 KB | 120, 108, 104 | 119, 132, 126 | 132, 139, 163 |
 
 So a public segment costs about 15 µs more, and at most once a second one request per channel waits for a round trip to an origin. That is the price of the bound after a change of policy or a ban.
+
+## Limits that no change here can remove
+
+| Limit | Why |
+| --- | --- |
+| A site's token without `channel_id` admits to a later channel of that name. | Its bytes are the same as those of a token for the later channel, so an origin can only refuse both. `iat` is optional, and a restore creates channels anew. The cluster's own tokens have the claim, as does the manual's sample. |
+| nginx's critical errors quote the request, with its token. | nginx appends the request line to every message about a request, and no directive changes it. Discarding that log would hide a full cache disk. |
+| Another CDN keeps public segments for 5 minutes after a ban. | It asks no origin for a hit. A shorter `max-age` only trades the delay for misses; the manual names the purge. |
+| A recovery from one member's disk can lose recent bans. | The commit exists on no remaining disk. That recovery needs `accept_data_loss`. |

@@ -6,6 +6,6 @@
 
 **Cause.** The cache scope was the same before and after.
 
-**Fix.** The scope includes the revision of the lift, and a public channel leaves the scope `public` after a ban or a recreation. Other channels keep it, so their cached segments still play while no origin answers a check.
+**Fix.** The scope includes the channel's ID and the revision of the lift.
 
 **Test.** `TestCachedMediaStaysHiddenAfterABanOrADeletion`.

@@ -25,6 +25,10 @@ const balancerClockStep = 100 * time.Millisecond
 
 // startBalancer runs the shipped HAProxy configuration, and returns its public and its viewer address.
 func startBalancer(t *testing.T, handleOrigin http.HandlerFunc) []string {
+	return startLoggingBalancer(t, handleOrigin, nil)
+}
+
+func startLoggingBalancer(t *testing.T, handleOrigin http.HandlerFunc, log io.Writer) []string {
 	addresses := []string{reserveAddress(t), reserveAddress(t)}
 	// Each thread has its own backend connections, so their number would depend on the machine.
 	threadsPath := filepath.Join(t.TempDir(), "threads.cfg")
@@ -48,7 +52,7 @@ func startBalancer(t *testing.T, handleOrigin http.HandlerFunc) []string {
 			command.Env = append(command.Env, fmt.Sprintf("LB_%s_%d=%s", listener, index+1, origin.Listener.Addr()))
 		}
 	}
-	command.Stderr = t.Output()
+	command.Stdout, command.Stderr = log, t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		require.NoError(t, command.Process.Kill())

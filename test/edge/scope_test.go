@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -193,5 +194,35 @@ func TestBalancerSharesNoConnectionWithARecordingsPlaylist(t *testing.T) {
 			version, _ := versions.LoadAndDelete(path)
 			assert.Equal(t, expectedVersion, version, path)
 		}
+	}
+}
+
+func TestBalancerLogsNoToken(t *testing.T) {
+	t.Parallel()
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer file.Close()
+	// HAProxy logs only errors.
+	addresses := startLoggingBalancer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }, file)
+	for _, prefix := range []string{"t~", "t%7E", "t%7e", "%74~"} {
+		newTextGetter(addresses[0])("/hls/a/" + prefix + "secret/master.m3u8")
+	}
+	var log []byte
+	testenv.WaitUntil(t, time.Minute, "the requests are logged", func() bool {
+		log, _ = os.ReadFile(file.Name())
+		return strings.Count(string(log), "master.m3u8") == 4
+	})
+	require.NotContains(t, string(log), "secret")
+}
+
+func TestManualNamesEveryParameterOfTheCacheKey(t *testing.T) {
+	site, err := os.ReadFile(shippedEdgePath)
+	require.NoError(t, err)
+	manual, err := os.ReadFile("../../docs/integration.md")
+	require.NoError(t, err)
+	parameters := regexp.MustCompile(`\$arg_(\w+)`).FindAllSubmatch(site, -1)
+	require.NotEmpty(t, parameters)
+	for _, match := range parameters {
+		require.Contains(t, string(regexp.MustCompile(`(?m)^\| Playlist.*`).Find(manual)), string(match[1]))
 	}
 }
