@@ -62,14 +62,15 @@ func TestShortBanWithdrawsItemsBeforeTheCatalogHasTheMark(t *testing.T) {
 func TestEvidenceHasTheRetentionAfterItsShardHasMoved(t *testing.T) {
 	t.Parallel()
 	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
-		a.publishSegments("first", 22)
+		a.publishSegments("first", 44) // The log is truncated meanwhile.
 		a.endBroadcast("first")
 		time.Sleep(22 * time.Second) // The window is empty.
 		Drain.Inject(a.Cluster, a.findOwner())
 		time.Sleep(3 * time.Second)
 		a.setBan(true)
 		evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
-		require.True(t, strings.Join(a.saved, "") == a.exportSource(evidence.ID), "evidence has %v s, expected 88", evidence.DurationSeconds)
+		require.InDelta(t, 96, evidence.DurationSeconds, 4)
+		require.True(t, strings.Join(a.saved[44-int(evidence.DurationSeconds)/4:], "") == a.exportSource(evidence.ID), "export has other bytes")
 	})
 }
 
