@@ -96,6 +96,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [thumbnails](thumbnails.md): one more frame from an encode, in the memory of two servers
 - [purge-delays](purge-delays.md): purges after a restore or a change of the retention
 - [recording](recording.md): recordings, clips and evidence; the shard log decides, and uploads are repeatable
+- [bans-in-the-log](bans-in-the-log.md): the history, the banned windows and the evidence as committed state
 - [url-scheme](url-scheme.md): URLs with room for broadcasts, tokens, holders and parts
 - [still-b-frames](still-b-frames.md): a still screen whose picture is a B-frame
 - [fallback-idr](fallback-idr.md): a fallback from a source without IDR pictures

@@ -10,4 +10,4 @@
 
 **Cost.** Evidence is written to the spool and then to the archive. Segments take 4% more disk with the default retention, which admission does not count.
 
-**Test.** `TestMassBanWithASlowArchiveKeepsAllEvidence`, `TestUploadsOfAllChannelsStartInTheOrderOfTheirExpiry`.
+**Test.** `TestDelayedEvidenceLosesOnlyWhatItReportsAsAGap`, `TestUploadsOfAllChannelsStartInTheOrderOfTheirExpiry`.
