@@ -11,7 +11,8 @@
 
 - **Progress** is a read of the body, or a packet that the peer has acknowledged. Reads alone are not enough: the simulated network reports no acknowledgements, and there, at 1 Mbit/s, uploads timed out while their last 256 KiB left the socket. After the last byte, the silence may last 1 s more per MiB, for the receiver's sync.
 - **The hedge.** After 3 s the file also goes to the spool, and the upload continues from a private copy. While 16 MiB of such uploads are in progress, new files go to the spool first. So one slow request diverts nothing else.
-- **One uploader.** A holder asks the writer and the likely holders whether they are uploading the file. Two that ask within one round trip both upload, which is harmless.
+- **One uploader.** A holder asks the writer and the likely holders whether they are uploading the file. It claims the file first, and the lower server ID wins a tie. Asking before claiming would let holders that start together both upload.
+- **A test that counted PUTs** was intermittent, with up to 21 for 18 files. The first guess was that race. The cause was the simulated queue, which locks some connections out for 10 s. The test now counts bytes: at most 3% are sent twice, in 60 runs.
 - **A window** has 4 large files or 16 small ones, read from the disk in chunks of 128 KiB.
 
 Three real servers on one CPU, with the independent tests' scripts; one run each.

@@ -48,7 +48,7 @@ func (s *storage) uploadWithHedge(ctx context.Context, key string, content *tran
 	stopCancellation := context.AfterFunc(ctx, cancel)
 	defer stopCancellation()
 	reader, result := content.NewReader(), make(chan error, 1)
-	endUpload, _ := s.spool.BeginUpload(key)
+	endUpload := s.spool.BeginUpload(key)
 	go func() {
 		err := s.putInBucket(uploadCtx, key, reader)
 		endUpload()

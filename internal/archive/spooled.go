@@ -92,16 +92,12 @@ func (s *Service) runSpoolUploads(ctx context.Context) {
 
 func (s *Service) uploadSpooledFile(ctx context.Context, key string) error {
 	spooled := s.options.Spool
-	// An upload that ends after this question is found in the bucket.
-	if spooled.IsUploadAnnounced(ctx, key) {
-		return nil
-	}
-	endUpload, isFirst := spooled.BeginUpload(key)
+	endUpload, isGranted := spooled.ClaimUpload(ctx, key)
 	defer endUpload()
-	if !isFirst {
+	if !isGranted {
 		return nil
 	}
-	if s.storage.mayLack(ctx, key) {
+	if s.storage.mayLack(ctx, key) { // Another server may have been first.
 		if err := spooled.ReadLocal(ctx, key, func(content *io.SectionReader) error { return s.storage.putInBucket(ctx, key, content) }); err != nil {
 			return err
 		}

@@ -38,14 +38,14 @@ func TestNarrowLinkCarriesEachFileOnce(t *testing.T) {
 		a.publishLargeSegments(0, outageCount, segmentSize)
 		time.Sleep(4 * time.Second)
 		a.s3Host.SetRate(linkRate)
-		a.s3.SegmentPutCount.Store(0)
+		a.s3.ReceivedBytes.Store(0)
 		a.s3.IsRefusing.Store(false)
 		a.publishLargeSegments(outageCount, laterCount, segmentSize)
 		a.endBroadcast("first")
 		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
 		a.WaitUntil("the spool is empty", func() bool { return a.sumSpoolBytes() == 0 })
-		// Both holders may begin a file within one round trip.
-		require.LessOrEqual(t, a.s3.SegmentPutCount.Load(), int64(outageCount+laterCount+2))
+		// The link's queue can lock a connection out until it times out, but that one has sent little.
+		require.Less(t, a.s3.ReceivedBytes.Load(), int64((outageCount+laterCount)*segmentSize*5/4))
 		a.s3Host.SetRate(1e9)
 		a.requireSources(ready, a.saved)
 	})

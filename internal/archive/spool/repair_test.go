@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -188,6 +190,34 @@ func TestCopiesOutlastANarrowLink(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, body.Close())
 			require.True(t, bytes.Equal(content, data), "the file has other bytes")
+		}
+	})
+}
+
+func TestOneOfConcurrentClaimsIsGranted(t *testing.T) {
+	testWithServers(t, []string{"", "", ""}, func(t *testing.T, servers []*testServer) {
+		endUpload := servers[0].BeginUpload(testKey)
+		require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia))
+		countGrants := func() int32 {
+			var grantCount atomic.Int32
+			var group sync.WaitGroup
+			for _, holder := range listHolders(servers, testKey) {
+				group.Go(func() {
+					end, isGranted := holder.ClaimUpload(t.Context(), testKey)
+					defer end()
+					if isGranted {
+						grantCount.Add(1)
+						time.Sleep(timing.Failover)
+					}
+				})
+			}
+			group.Wait()
+			return grantCount.Load()
+		}
+		require.Zero(t, countGrants(), "the writer is uploading the file")
+		endUpload()
+		for range 20 {
+			require.EqualValues(t, 1, countGrants())
 		}
 	})
 }

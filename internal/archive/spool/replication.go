@@ -64,6 +64,8 @@ func (s *Spool) sendRequest(ctx context.Context, t target, method, route, key st
 	if err != nil {
 		return nil, err
 	}
+	view, _ := s.options.Membership.GetView()
+	request.Header.Set(senderHeader, view.Self.String())
 	prepare(request)
 	response, err := s.options.Client.Do(request)
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
@@ -134,7 +136,6 @@ func (s *Spool) putCopy(ctx context.Context, view *cluster.View, t target, key s
 			request.Body, request.ContentLength = io.NopCloser(body), content.Size()
 			request.Header.Set(checksumHeader, strconv.FormatUint(checksum, 16))
 			request.Header.Set(serversHeader, describeServers(view))
-			request.Header.Set(writerHeader, view.Self.String())
 			request.Header.Set(classHeader, string(class))
 		})
 		if err != nil {

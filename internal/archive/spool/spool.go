@@ -30,7 +30,7 @@ const (
 	checksumHeader  = "Sparecast-Checksum"
 	serversHeader   = "Sparecast-Servers"
 	classHeader     = "Sparecast-Class"
-	writerHeader    = "Sparecast-Writer"
+	senderHeader    = "Sparecast-Sender"
 	damageHeader    = "Sparecast-Damage"
 	// MaxFileSize is the size of the largest file.
 	MaxFileSize = 288 << 20
@@ -61,7 +61,7 @@ type Spool struct {
 	options  Options
 	disk     *disk
 	scrubber *scrub.Scrubber[*localFile]
-	uploads  sync.Map // The set of the keys that this server uploads to the archive.
+	uploads  sync.Map // This server's *uploadClaim by key.
 }
 
 // Open finds the files in options.Directory.
@@ -146,16 +146,21 @@ func (s *Spool) newHandler(serve func(w http.ResponseWriter, r *http.Request, ke
 	}
 }
 
+// parseSender returns 0 for a server of release 0.4.
+func parseSender(r *http.Request) cluster.ServerID {
+	id, _ := strconv.ParseUint(r.Header.Get(senderHeader), 16, 32)
+	return cluster.ServerID(id)
+}
+
 func (s *Spool) servePut(w http.ResponseWriter, r *http.Request, key string) error {
 	checksum, err := strconv.ParseUint(r.Header.Get(checksumHeader), 16, 64)
 	if err != nil || r.ContentLength < 0 || r.ContentLength > MaxFileSize {
 		return cmp.Or(err, fmt.Errorf("size is %d bytes, expected 0 to %d", r.ContentLength, MaxFileSize))
 	}
-	writer, _ := strconv.ParseUint(r.Header.Get(writerHeader), 16, 32) // Release 0.4 sends none.
 	body := deadlineReader{r.Body, http.NewResponseController(w).SetReadDeadline}
 	return s.disk.writeFile(r.Context(), key, body, putHeader{
 		contentSize: r.ContentLength, checksum: checksum, class: Class(r.Header.Get(classHeader)),
-		writer: cluster.ServerID(writer), writerServers: r.Header.Get(serversHeader),
+		writer: parseSender(r), writerServers: r.Header.Get(serversHeader),
 	})
 }
 

@@ -7,21 +7,35 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 )
 
-// BeginUpload announces that this server uploads a file, until it calls end. isFirst is false, and end does nothing, if it does so already.
-func (s *Spool) BeginUpload(key string) (end func(), isFirst bool) {
-	if _, exists := s.uploads.LoadOrStore(key, struct{}{}); exists {
+// uploadClaim is pending while its server asks the others. Whoever sets isDecided first decides whether it is granted.
+type uploadClaim struct{ isDecided atomic.Bool }
+
+func (s *Spool) addClaim(key string, claim *uploadClaim) (end func(), isFirst bool) {
+	if _, exists := s.uploads.LoadOrStore(key, claim); exists {
 		return func() {}, false
 	}
-	return func() { s.uploads.Delete(key) }, true
+	return func() { s.uploads.CompareAndDelete(key, claim) }, true
 }
 
-// IsUploadAnnounced reports whether the writer or a likely holder of a local file, which may be this server, has announced its upload.
-func (s *Spool) IsUploadAnnounced(ctx context.Context, key string) bool {
+// BeginUpload announces that this server uploads a file that is not in the spool yet, until it calls end.
+func (s *Spool) BeginUpload(key string) (end func()) {
+	claim := new(uploadClaim)
+	claim.isDecided.Store(true)
+	end, _ = s.addClaim(key, claim)
+	return end
+}
+
+// ClaimUpload is BeginUpload for a local file, unless this server, the writer or a likely holder uploads it. Of
+// two concurrent claims, that of the lower server ID is granted. The caller calls end in either case.
+func (s *Spool) ClaimUpload(ctx context.Context, key string) (end func(), isGranted bool) {
+	claim := new(uploadClaim)
+	end, isFirst := s.addClaim(key, claim)
 	file, _ := s.disk.findFile(key)
-	if _, exists := s.uploads.Load(key); exists || file == nil {
-		return exists
+	if !isFirst || file == nil {
+		return end, false
 	}
 	view, _ := s.options.Membership.GetView()
 	targets := rankTargets(view, key)
@@ -32,14 +46,20 @@ func (s *Spool) IsUploadAnnounced(ctx context.Context, key string) bool {
 	asked = slices.DeleteFunc(asked, func(t target) bool { return t.ID == view.Self })
 	for _, err := range s.queryTargets(ctx, query{route: uploadRoutePath}, key, asked) {
 		if err == nil {
-			return true
+			return end, false
 		}
 	}
-	return false
+	return end, claim.isDecided.CompareAndSwap(false, true)
 }
 
-func (s *Spool) serveUploadQuery(_ http.ResponseWriter, _ *http.Request, key string) error {
-	if _, exists := s.uploads.Load(key); !exists {
+// serveUploadQuery succeeds if the sender must leave the upload to this server.
+func (s *Spool) serveUploadQuery(_ http.ResponseWriter, r *http.Request, key string) error {
+	claim, exists := s.uploads.Load(key)
+	if !exists {
+		return ErrNotFound
+	}
+	if view, _ := s.options.Membership.GetView(); parseSender(r) < view.Self && claim.(*uploadClaim).isDecided.CompareAndSwap(false, true) {
+		s.uploads.CompareAndDelete(key, claim)
 		return ErrNotFound
 	}
 	return nil

@@ -51,6 +51,8 @@ type Memory struct {
 	AccessKey atomic.Pointer[string]
 	// FailingPutCount further uploads get status 500. SegmentPutCount counts the uploads of segments that have begun.
 	FailingPutCount, SegmentPutCount atomic.Int64
+	// ReceivedBytes sums the bodies, also incomplete ones.
+	ReceivedBytes atomic.Int64
 	// IsVersioned and Lifecycle, the XML of its rules, only change what the bucket says about itself.
 	IsVersioned atomic.Bool
 	Lifecycle   atomic.Pointer[string]
@@ -99,6 +101,7 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		m.SegmentPutCount.Add(1)
 	}
 	body, err := io.ReadAll(r.Body)
+	m.ReceivedBytes.Add(int64(len(body)))
 	select {
 	case <-time.After(time.Duration(m.Latency.Load())):
 	case <-r.Context().Done():
