@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,10 +27,9 @@ import (
 // archiveCluster has an S3 server, and a channel news whose numbered segments each have other bytes.
 type archiveCluster struct {
 	*Cluster
-	s3          *s3test.Memory
-	streamKey   string
-	channelName string // Default: news.
-	s3Host      *nettest.Host
+	s3        *s3test.Memory
+	s3Host    *nettest.Host
+	streamKey string
 
 	mutex sync.Mutex
 	saved []string // The content of the acknowledged segments, in order.
@@ -90,7 +88,7 @@ func (a *archiveCluster) setRecord(isRecorded bool) {
 func (a *archiveCluster) sendIngestRequest(method, target, body string) (status int) {
 	for attempt := 0; (status == 0 || status >= http.StatusInternalServerError) && monotonic.Sleep(a.t.Context(), time.Millisecond); attempt++ {
 		ctx, cancel := context.WithTimeout(a.t.Context(), 1500*time.Millisecond)
-		request, _ := http.NewRequestWithContext(ctx, method, a.Servers[attempt%len(a.Servers)].URL+"/v1/ingest/"+cmp.Or(a.channelName, "news")+"/"+target, strings.NewReader(body))
+		request, _ := http.NewRequestWithContext(ctx, method, a.Servers[attempt%len(a.Servers)].URL+"/v1/ingest/news/"+target, strings.NewReader(body))
 		request.Header = http.Header{"Authorization": {"Bearer " + a.streamKey}, "Content-Type": {"application/octet-stream"}}
 		if response, err := a.HTTPClient.Do(request); err == nil {
 			status = response.StatusCode
@@ -133,7 +131,7 @@ func (a *archiveCluster) startBroadcast(broadcast string, count int) (finish fun
 }
 
 func (a *archiveCluster) listItems(kind catalog.Kind) []archive.Summary {
-	page, err := a.Admin.ListRecordings(a.t.Context(), cmp.Or(a.channelName, "news"), kind, "", 0)
+	page, err := a.Admin.ListRecordings(a.t.Context(), "news", kind, "", 0)
 	require.NoError(a.t, err)
 	return *page.GetList(kind)
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,6 +27,16 @@ func (a *archiveCluster) createLiveClip() archive.Summary {
 	return clip
 }
 
+func (a *archiveCluster) dropCatalogWritesUntil(end time.Time) {
+	for _, s := range a.Servers {
+		s.Metadata.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
+			return kvtest.Fault{DropRequest: time.Now().Before(end) && slices.ContainsFunc(call.Transactions, func(transaction kv.Transaction) bool {
+				return len(transaction.Puts) > 0 && strings.HasPrefix(transaction.Puts[0].Key, "v1/archive/items/")
+			})}
+		})
+	}
+}
+
 func TestShortBanWithdrawsItemsBeforeTheCatalogHasTheMark(t *testing.T) {
 	t.Parallel()
 	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
@@ -36,16 +46,7 @@ func TestShortBanWithdrawsItemsBeforeTheCatalogHasTheMark(t *testing.T) {
 		a.endBroadcast("first")
 		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
 		requireStatusEverywhere(a.Cluster, http.StatusOK, ready.PlaylistURL, clip.PlaylistURL)
-		for _, s := range a.Servers {
-			s.Metadata.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
-				for _, transaction := range call.Transactions {
-					if len(transaction.Puts) > 0 && strings.HasPrefix(transaction.Puts[0].Key, "v1/archive/items/") {
-						return kvtest.Fault{DropRequest: true}
-					}
-				}
-				return kvtest.Fault{}
-			})
-		}
+		a.dropCatalogWritesUntil(time.Now().Add(time.Hour))
 		a.setBan(true)
 		backup, err := a.Admin.CreateBackup(t.Context())
 		require.NoError(t, err)
@@ -74,28 +75,23 @@ func TestEvidenceHasTheRetentionAfterItsShardHasMoved(t *testing.T) {
 	})
 }
 
-func TestMassBanWithASlowArchiveKeepsAllEvidence(t *testing.T) {
+func TestDelayedEvidenceLosesOnlyWhatItReportsAsAGap(t *testing.T) {
 	t.Parallel()
-	const channelCount, segmentCount = 6, 34
-	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
-		var group sync.WaitGroup
-		for index := range channelCount {
-			name := fmt.Sprint("banned-", index)
-			publisher := &archiveCluster{Cluster: a.Cluster, channelName: name, streamKey: createChannel(a.Cluster, name)}
-			group.Go(func() { publisher.publishSegments("first", segmentCount) })
-		}
-		group.Wait()
-		a.s3.Latency.Store(int64(2 * time.Second))
-		for index := range channelCount {
-			_, err := a.Admin.PutChannel(t.Context(), fmt.Sprint("banned-", index), registry.ChannelUpdate{Disabled: new(true)})
-			require.NoError(t, err)
-		}
-		for index := range channelCount {
-			evidence := (&archiveCluster{Cluster: a.Cluster, channelName: fmt.Sprint("banned-", index)}).waitUntilReady(catalog.KindEvidence, 1)[0]
-			require.GreaterOrEqual(t, evidence.DurationSeconds, 120.0)
-			require.Zero(t, evidence.GapSeconds)
-		}
-	})
+	for delay, expectsGap := range map[time.Duration]bool{3 * time.Second: false, 20 * time.Second: true} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+				a.publishSegments("first", 34)
+				a.dropCatalogWritesUntil(time.Now().Add(delay))
+				a.setBan(true)
+				evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
+				require.GreaterOrEqual(t, evidence.DurationSeconds, 120.0)
+				require.Equal(t, expectsGap, evidence.GapSeconds > 0)
+				_, metrics := a.FetchURL(a.findOwner().URL+"/metrics", time.Second)
+				require.Contains(t, metrics, fmt.Sprintf("\nsparecast_archive_lost_segments_total %.0f\n", evidence.GapSeconds/4))
+			})
+		})
+	}
 }
 
 func TestEvidenceOutlastsTheDeletionOfItsChannel(t *testing.T) {
