@@ -111,10 +111,11 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	var result RestoreResult
 	if h.registry.HasOtherSecrets(ctx, backup.Backup) {
 		result.warnIf(len(backup.Channels) > 0, "The backup is from a cluster with other secrets. Unless cluster.secret is the same, every SRT passphrase has changed. "+
-			"To keep them, restart the servers with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
+			"To keep them, stop all servers and start them with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
 		if backup.Settings[webhookURLKey] != "" && !options.ReplacesOriginal {
 			delete(backup.Settings, webhookURLKey)
-			result.warnIf(true, "The setting %s was not restored, so that a rehearsal sends no event to the original's receiver. Restore with --replace-original, or set it.", webhookURLKey)
+			result.warnIf(true, "The setting %s was not restored, so that a rehearsal sends no event to the original's receiver. "+
+				"If this cluster replaces the original, set it with 'sparecast settings set'.", webhookURLKey)
 		}
 	}
 	if result.RestoreResult, err = h.registry.Restore(ctx, backup.Backup, options); err != nil {
