@@ -70,13 +70,15 @@ func runJob(input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	for frame := (media.Sample{}); ; {
-		if _, frame, err = resident.ReadFrame(input, frame.Data); errors.Is(err, io.EOF) {
+	for outputIndex, frame := 0, (media.Sample{}); ; {
+		if outputIndex, frame, err = resident.ReadFrame(input, frame.Data); errors.Is(err, io.EOF) {
 			return transcoder.Flush()
 		} else if err != nil {
 			return err
 		}
-		if err := transcoder.WriteFrame(frame); err != nil {
+		if len(frame.Data) == 0 {
+			transcoder.EndRun(outputIndex, frame.PTS)
+		} else if err := transcoder.WriteFrame(frame); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 // As resident.ServeArgument.
-#define SERVE_ARGUMENT "serve-2"
+#define SERVE_ARGUMENT "serve-3"
 
 enum { control_descriptor = STDIN_FILENO, pipe_count = 3, timer_slack_nanoseconds = 10000000 };
 

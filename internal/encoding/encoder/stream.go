@@ -30,6 +30,9 @@ type StreamRequest struct {
 	// keyframe or recovery point with its parameter sets. Closing the channel ends the encode. The encoder does not
 	// modify a frame's Data, and may read it until EncodeStream returns.
 	Frames <-chan media.Sample
+	// FindPartEnd, if set, returns the first index after the part that holds the delivered frame with that index in presentation
+	// order. No output then refers across such an end, so the frames before it are complete in decode order too.
+	FindPartEnd func(index int) int
 	// WriteFrame receives each output's frames in decode order as they are encoded, with the source's timestamps and
 	// without SEI, and may retain them. Calls are serialized, and must not block once ctx has ended. An error ends the encode.
 	WriteFrame func(outputIndex int, frame media.Sample) error

@@ -57,6 +57,8 @@ type Encoder struct {
 	showsAllFrames bool
 	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
 	usesIncreasingDTS bool
+	// imitatesStream selects the rate control of a stream that knows nothing about its source, for a verifier's own encode.
+	imitatesStream bool
 	// keepsOrderCounts selects that of the first builds of version 0.3.1, which differs from it only in the DTS.
 	keepsOrderCounts bool
 }
@@ -143,6 +145,9 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 		}
 	}
 	hints := source.measureContent(request.Info, frames)
+	if e.imitatesStream {
+		hints = estimateContent(source.stream.Video[0], 0)
+	}
 
 	var plans []outputPlan
 	var writers []frameWriter
@@ -151,7 +156,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	for index, output := range request.Outputs {
 		if count := output.SelectFrames(frames).Count(); count > 0 {
 			reorderDepth := source.selectTimestamps(frames, output).findReorderDepth()
-			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, frameCount: count, contentHints: hints})
+			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, frameCount: count, isLowDelay: e.imitatesStream, contentHints: hints})
 			lastCollector = &outputCollector{expectedCount: count}
 			collectors[index], writers = lastCollector, append(writers, lastCollector.writeFrame)
 		}

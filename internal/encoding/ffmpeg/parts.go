@@ -28,6 +28,7 @@ func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) 
 	if err != nil || video == nil {
 		return err
 	}
+	sourceBitrate := estimateVideoBitrate(video, request.Info.FrameRate)
 	frames := make(chan media.Sample, mpegts.MaxFrameCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -48,9 +49,9 @@ func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) 
 	})
 	group.Go(func() error {
 		return e.EncodeStream(ctx, encoder.StreamRequest{
-			Format: request.Info.Format, SourceBitrate: estimateVideoBitrate(&request.Info), Outputs: request.Outputs, Threads: request.Threads, IsLowDelay: true,
+			Format: request.Info.Format, SourceBitrate: sourceBitrate, Outputs: request.Outputs, Threads: request.Threads, IsLowDelay: true,
 			FollowsKeyframes: request.Info.Keyframes[0] == 0 || float64(request.Info.Keyframes[0]) >= minKeyframeSeconds*request.Info.FrameRate,
-			StartPTS:         c.startPTS, StartIndex: c.startIndex, Frames: frames, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
+			StartPTS:         c.startPTS, StartIndex: c.startIndex, Frames: frames, FindPartEnd: c.findPartEnd, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
 		})
 	})
 	if err := group.Wait(); err != nil {
@@ -59,12 +60,19 @@ func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) 
 	return c.writeCompleteParts() // The last parts may have no frame.
 }
 
-// estimateVideoBitrate returns 0 for less than a GOP, whose keyframe would make a moving picture look still.
-func estimateVideoBitrate(info *media.SegmentInfo) int {
-	if info.Duration < media.TargetDuration/2 {
+// estimateVideoBitrate extrapolates the frames from a keyframe on to a segment with one keyframe, as measureContent counts it.
+// It returns 0 if there is no other frame.
+func estimateVideoBitrate(video []media.Sample, frameRate float64) int {
+	otherCount, otherSize := 0, 0
+	for _, frame := range video[1:] {
+		if !frame.IsKeyframe {
+			otherCount, otherSize = otherCount+1, otherSize+measurePictureSize(frame)
+		}
+	}
+	if otherCount == 0 {
 		return 0
 	}
-	return int(8 * float64(info.VideoSize) / info.Duration.Seconds())
+	return int(8 * (float64(measurePictureSize(video[0]))/media.TargetDuration.Seconds() + frameRate*float64(otherSize)/float64(otherCount)))
 }
 
 // partCutter turns parts into frames, and the outputs' frames into parts.
@@ -180,6 +188,18 @@ func (c *partCutter) readPart(ctx context.Context) (part encoder.SourcePart, vid
 	}
 	c.lastDTS = new(stream.Video[len(stream.Video)-1].DTS)
 	return part, stream.Video, nil
+}
+
+// findPartEnd implements encoder.StreamRequest.FindPartEnd.
+func (c *partCutter) findPartEnd(index int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, part := range c.parts {
+		if index < part.End {
+			return part.End
+		}
+	}
+	return openEnd
 }
 
 func (c *partCutter) writeFrame(outputIndex int, frame media.Sample) error {

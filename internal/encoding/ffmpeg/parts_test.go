@@ -28,17 +28,22 @@ type testParts struct {
 func newTestParts(t testing.TB, boundaries ...int) *testParts {
 	t.Helper()
 	segment := runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=60 -f lavfi -i sine=r=48000 -t 2 -vf "+numberedFrames+" -c:v libx264 -g 60 -sc_threshold 0 -b_strategy 0 -bf 3 -c:a aac -f mpegts -")
+	return cutTestParts(t, segment, []media.Output{{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 300_000}, {Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 300_000}}, boundaries)
+}
+
+func cutTestParts(t testing.TB, segment []byte, outputs []media.Output, boundaries []int) *testParts {
+	t.Helper()
 	stream, err := mpegts.Demux(segment)
 	require.NoError(t, err)
-	p := &testParts{outputs: []media.Output{{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 300_000}, {Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 300_000}}}
+	p := &testParts{outputs: outputs}
 	p.info, err = mpegts.Probe(segment)
 	require.NoError(t, err)
 	parameterSets, start := collectParameterSets(stream.Video[:1]), 0
 	for index, end := range append(boundaries, len(stream.Video)) {
-		video, audio := stream.Video[start:end], stream.Audio[len(stream.Audio)*start/120:len(stream.Audio)*end/120]
+		video, audio := stream.Video[start:end], stream.Audio[len(stream.Audio)*start/len(stream.Video):len(stream.Audio)*end/len(stream.Video)]
 		video[0].Data = insertUnits(video[0].Data, parameterSets)
 		part := encoder.SourcePart{
-			Index: index, Duration: time.Duration(end-start) * time.Second / 60, Frames: media.FrameRange{Start: start, End: end},
+			Index: index, Duration: time.Duration(float64(end-start) * float64(time.Second) / p.info.FrameRate), Frames: media.FrameRange{Start: start, End: end},
 			Data: mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(int64(index), true), Video: video, Audio: audio}),
 		}
 		mux, frameCount, err := OpenPart(p.info, part)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -65,7 +66,7 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 		// A single B-frame keeps the DTS increasing whatever the later timestamps are. The FFmpeg program may repeat the last
 		// picture, which can only be discarded if no B-frame refers to it.
 		if _, isResident := s.runner.(*residentRunner); isResident && float64(first.PTS-first.DTS) >= math.Floor(s.getOutputStep(output)) {
-			plan.reorderDepth = 1
+			plan.reorderDepth, s.outputs[index].hasBFrames = 1, true
 		}
 		plans, writers = append(plans, plan), append(writers, func(frame media.Sample) error { return s.writeOutput(index, frame) })
 	}
@@ -107,6 +108,7 @@ type stream struct {
 }
 
 type streamOutput struct {
+	hasBFrames bool
 	frameCount int
 	firstPTS   int64 // On the pipeline's timeline.
 }
@@ -137,9 +139,9 @@ func (s *stream) openSource(first media.Sample) error {
 // Read implements io.Reader. It blocks until the pipeline can have another frame.
 func (s *stream) Read(buffer []byte) (int, error) {
 	for s.input.Len() == 0 {
-		frames, end := s.takeRankedFrames()
+		runEnds, frames, end := s.takeRankedFrames()
 		if len(frames) > 0 {
-			s.input.Reset(s.runner.formatInput(frames))
+			s.input.Reset(append(runEnds, s.runner.formatInput(frames)...))
 			continue
 		} else if end != nil {
 			return 0, io.EOF // checkEnd reports any other end.
@@ -180,8 +182,8 @@ func (s *stream) rankFrames(maxPTS int64) {
 	}
 }
 
-// takeRankedFrames returns the next input of the pipeline, with its timestamps, and inputEnd.
-func (s *stream) takeRankedFrames() (frames []media.Sample, end error) {
+// takeRankedFrames returns the next input of the pipeline, with its timestamps, the records that precede it, and inputEnd.
+func (s *stream) takeRankedFrames() (runEnds []byte, frames []media.Sample, end error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; len(s.pending) > 0; s.pending = s.pending[1:] {
@@ -191,6 +193,7 @@ func (s *stream) takeRankedFrames() (frames []media.Sample, end error) {
 		} else if index, isRanked := slices.BinarySearchFunc(s.source.presented, frame, comparePTS); isRanked {
 			frame.PTS = int64(streamStartIndex+index) * s.source.stepTicks
 			isUsed = s.source.format.Interlaced || isEncodedByAny(s.request.Outputs, s.request.StartIndex+index)
+			runEnds = s.appendRunEnds(runEnds, s.request.StartIndex+index)
 		} else {
 			s.sentCount--
 			break
@@ -200,7 +203,22 @@ func (s *stream) takeRankedFrames() (frames []media.Sample, end error) {
 			frames = append(frames, frame)
 		}
 	}
-	return frames, s.inputEnd
+	return runEnds, frames, s.inputEnd
+}
+
+// appendRunEnds forbids a B-frame in each output for which the source frame with sourceIndex is the last of its part.
+func (s *stream) appendRunEnds(buffer []byte, sourceIndex int) []byte {
+	if s.request.FindPartEnd == nil {
+		return buffer
+	}
+	end := s.request.FindPartEnd(sourceIndex)
+	for index, output := range s.request.Outputs {
+		countFrames := func(start, end int) int { return output.SelectFrames(media.FrameRange{Start: start, End: end}).Count() }
+		if s.outputs[index].hasBFrames && countFrames(sourceIndex, sourceIndex+1) > 0 && countFrames(sourceIndex+1, end) == 0 {
+			buffer = resident.AppendRunEnd(buffer, index, countFrames(s.request.StartIndex, end)-1)
+		}
+	}
+	return buffer
 }
 
 // getOutputStep returns the ticks between an output's frames on the pipeline's timeline.

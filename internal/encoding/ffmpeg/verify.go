@@ -110,6 +110,13 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	case resultErr != nil:
 		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
 	case isFarOff:
+		if len(sample.PartSizes) > 0 {
+			if streamDifference, err := reference.measureOwnStreams(ctx, sample, source, window); err != nil {
+				return fmt.Errorf("own stream: %w", err)
+			} else if difference <= tolerance+ownDifferenceFactor*streamDifference {
+				return fmt.Errorf("own stream differs from the source by %.1f levels, and the checked one by %.1f", streamDifference, difference)
+			}
+		}
 		// After lost frames, workers of earlier versions shift or omit pictures, which is no fault of their machines.
 		reference.keepsOrderCounts = true
 		dtsModes := []bool{true}
@@ -134,8 +141,37 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 // The frames from windowOffset on are compared with windowThumbnails, like the worker's: after lost frames, a
 // decoder's pictures depend on the range of its input.
 func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Description, source *track, windowOffset int, windowThumbnails []byte) ([]float64, error) {
-	frames := findResultFrames(description)
-	videos, err := e.encodeVideos(ctx, encoder.NewRequest(description), source, description.Info.FindFrames(description.Slice))
+	return e.measureOwnFrames(ctx, description, source, description.Info.FindFrames(description.Slice), windowOffset, windowThumbnails)
+}
+
+// measureOwnStreams returns the largest difference near window of the streams that may have made it. Each can have started
+// at a keyframe of the result, and with the wrong idea of the pictures, because it knew only its first part.
+func (e Encoder) measureOwnStreams(ctx context.Context, sample encoder.Sample, source *track, window media.FrameRange) (difference float64, _ error) {
+	result, err := mpegts.Demux(sample.Result)
+	if err != nil {
+		return 0, err
+	}
+	e.imitatesStream = true
+	end := min(len(result.Video), window.End+ownMarginFrameCount)
+	for start, frame := range slices.Backward(result.Video[:window.End]) { // A keyframe has the same index in both orders.
+		if !frame.IsKeyframe {
+			continue
+		}
+		differences, err := e.measureOwnFrames(ctx, sample.Description, source, findSourceFrames(media.FrameRange{Start: start, End: end}, sample.Output), 0, nil)
+		if err != nil {
+			return 0, err
+		}
+		if difference = max(difference, findLargestDifference(differences[max(0, window.Start-ownMarginFrameCount-start):])); start <= window.Start {
+			break
+		}
+	}
+	return difference, nil
+}
+
+// measureOwnFrames is measureOwnResult for any range of the source's frames.
+func (e *Encoder) measureOwnFrames(ctx context.Context, description encoder.Description, source *track, sourceFrames media.FrameRange, windowOffset int, windowThumbnails []byte) ([]float64, error) {
+	frames := description.Output.SelectFrames(sourceFrames)
+	videos, err := e.encodeVideos(ctx, encoder.NewRequest(description), source, sourceFrames)
 	if err != nil {
 		return nil, err
 	}

@@ -48,16 +48,23 @@ const (
 // More than the keyframe needs would make them better than the rest, and less would make them worse.
 func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	creditSeconds, maxRate := min(max(minCreditSeconds, plan.keyframeSeconds-refillSeconds), maxCreditSeconds), float64(plan.Bitrate)
+	maxBufferSeconds := math.Inf(1)
+	if plan.isLowDelay { // One part may empty the buffer, and checkVideoSize must accept it.
+		maxBufferSeconds = minBurstSeconds * max(1, float64(getLowBitrate(plan.Output))/float64(plan.Bitrate))
+		creditSeconds = min(creditSeconds, maxBufferSeconds/minCreditRatio)
+	}
 	if creditSeconds > minCreditSeconds { // The other frames pay for it.
 		maxRate *= min(1, 1+maxExcessShare-plan.keyframeShare*creditSeconds/plan.keyframeSeconds)
 	}
 	if needsQuantizerLimit(plan) {
-		creditSeconds += versionSEIBits / float64(plan.Bitrate)
+		creditSeconds = min(creditSeconds+versionSEIBits/float64(plan.Bitrate), maxBufferSeconds/minCreditRatio)
 	}
-	bufferSeconds := max(minBufferSeconds, min(bufferCreditRatio*creditSeconds, longBufferSeconds), minCreditRatio*creditSeconds)
+	bufferSeconds := max(minBufferSeconds, min(bufferCreditRatio*creditSeconds, longBufferSeconds, maxBufferSeconds), minCreditRatio*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
 	isReference := pass == passReference
 	switch {
+	case !isReference && needsQuantizerLimit(plan) && plan.isLowDelay && plan.classify() == contentStill:
+		parameters += fmt.Sprint(":qpmax=", coarseQuantizer) // A stream's later keyframes find the buffer only half full.
 	case !isReference && needsQuantizerLimit(plan):
 		parameters += fmt.Sprint(":qpmax=", maxQuantizer)
 	case (pass == passFirst || pass == passBlurred) && mayLoseFlashes(plan):

@@ -11,6 +11,7 @@ import "C"
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/resident"
@@ -30,6 +31,8 @@ type output struct {
 	firstTicks      int64 // Of the first picture.
 	// keyframeOffsets are the ticks from the first picture to each IDR picture that is due.
 	keyframeOffsets []int64
+	pictureCount    int64
+	runEnds         []int64 // The indexes of the pictures that must be no B-frames.
 }
 
 func newOutput(settings resident.Output, writeFrame func(media.Sample) error) *output {
@@ -74,6 +77,10 @@ func (o *output) writePicture(picture *C.AVFrame, pictures timing) error {
 	}
 	// The source's picture type would force the encoder's.
 	picture.pict_type = C.AV_PICTURE_TYPE_NONE
+	if slices.Contains(o.runEnds, o.pictureCount) {
+		picture.pict_type = C.AV_PICTURE_TYPE_P
+	}
+	o.pictureCount++
 	for ; len(o.keyframeOffsets) > 0 && o.keyframeOffsets[0] <= ticks-o.firstTicks+maxTickError; o.keyframeOffsets = o.keyframeOffsets[1:] {
 		picture.pict_type = C.AV_PICTURE_TYPE_I
 	}

@@ -77,6 +77,11 @@ func (t *Transcoder) WriteFrame(frame media.Sample) error {
 	return t.decodePacket(t.packet)
 }
 
+// EndRun takes a record of resident.AppendRunEnd.
+func (t *Transcoder) EndRun(outputIndex int, pictureIndex int64) {
+	t.outputs[outputIndex].runEnds = append(t.outputs[outputIndex].runEnds, pictureIndex)
+}
+
 // Flush writes all remaining frames.
 func (t *Transcoder) Flush() error {
 	if err := t.decodePacket(nil); err != nil {

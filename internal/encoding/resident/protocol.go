@@ -20,7 +20,7 @@ import (
 const ProgramName = "sparecast-encoder"
 
 // ServeArgument starts a resident process. It names the version of this protocol, and is repeated in the program's serve.c.
-const ServeArgument = "serve-2"
+const ServeArgument = "serve-3"
 
 // Pipeline is a decoder, a filter graph and encoders. Options are pairs of a name and a value, as on FFmpeg's command line.
 type Pipeline struct {
@@ -66,6 +66,12 @@ func AppendFrame(buffer []byte, outputIndex int, frame media.Sample) []byte {
 	header := recordHeader{Size: uint32(len(frame.Data)), OutputIndex: uint16(outputIndex), IsKeyframe: frame.IsKeyframe, PTS: frame.PTS, DTS: frame.DTS}
 	buffer, _ = binary.Append(buffer, binary.LittleEndian, &header) // It fails only for a type without a fixed size.
 	return append(buffer, frame.Data...)
+}
+
+// AppendRunEnd appends an input record without data, which forbids a B-frame for the picture with pictureIndex among those of
+// an output. It must precede that picture's source frame.
+func AppendRunEnd(buffer []byte, outputIndex, pictureIndex int) []byte {
+	return AppendFrame(buffer, outputIndex, media.Sample{PTS: int64(pictureIndex)})
 }
 
 // ReadFrame returns the next record, whose Data uses buffer if that is large enough. It returns io.EOF only between records.
