@@ -137,6 +137,9 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 		item.Channel, item.State, item.Order, item.Window = options.ChannelIDs[item.ChannelName], catalog.StateReady, computeInheritedOrder(item), -1
 		target, _ := s.options.Registry.GetChannel(item.Channel)
 		item.FirstRevision = target.SignedMedia.GetEndRevision() // The channel's earlier periods are no part of the item.
+		if item.IsSigned && item.Channel != 0 && !target.IsSigned() && s.options.Format.GetVersion() < catalog.AccessVersion {
+			return result, fmt.Errorf("%w: signed recording %s of a public channel needs format version %d; upgrade every server first", ErrConflict, item.ID, catalog.AccessVersion)
+		}
 		switch existing := s.catalog.FindItem(item.ID); {
 		case existing != nil && !existing.IsListed():
 			result.Deleted++

@@ -25,10 +25,11 @@ const balancerClockStep = 100 * time.Millisecond
 
 // startBalancer runs the shipped HAProxy configuration, and returns its public and its viewer address.
 func startBalancer(t *testing.T, handleOrigin http.HandlerFunc) []string {
-	return startLoggingBalancer(t, handleOrigin, nil)
+	return startCustomBalancer(t, handleOrigin, func(*exec.Cmd) {})
 }
 
-func startLoggingBalancer(t *testing.T, handleOrigin http.HandlerFunc, log io.Writer) []string {
+// startCustomBalancer lets configure change the command, whose last argument is the configuration's path.
+func startCustomBalancer(t *testing.T, handleOrigin http.HandlerFunc, configure func(*exec.Cmd)) []string {
 	addresses := []string{reserveAddress(t), reserveAddress(t)}
 	// Each thread has its own backend connections, so their number would depend on the machine.
 	threadsPath := filepath.Join(t.TempDir(), "threads.cfg")
@@ -52,14 +53,22 @@ func startLoggingBalancer(t *testing.T, handleOrigin http.HandlerFunc, log io.Wr
 			command.Env = append(command.Env, fmt.Sprintf("LB_%s_%d=%s", listener, index+1, origin.Listener.Addr()))
 		}
 	}
-	command.Stdout, command.Stderr = log, t.Output()
+	command.Stderr = t.Output()
+	configure(command)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		require.NoError(t, command.Process.Kill())
 		require.EqualError(t, command.Wait(), "signal: killed")
 	})
 	for _, address := range addresses {
-		testenv.WaitUntil(t, 20*time.Second, "HAProxy answers", func() bool { return newTextGetter(address)("/readyz") == "ready" })
+		testenv.WaitUntil(t, 20*time.Second, "HAProxy answers", func() bool {
+			for _, scheme := range []string{"http://", "https://"} {
+				if response, err := newTLSClient(nil).Get(scheme + address + "/readyz"); err == nil {
+					return response.Body.Close() == nil && response.StatusCode == http.StatusOK
+				}
+			}
+			return false
+		})
 	}
 	return addresses
 }

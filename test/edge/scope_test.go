@@ -3,6 +3,7 @@ package edge
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -203,7 +204,8 @@ func TestBalancerLogsNoToken(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	// HAProxy logs only errors.
-	addresses := startLoggingBalancer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }, file)
+	addresses := startCustomBalancer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) },
+		func(command *exec.Cmd) { command.Stdout = file })
 	for _, prefix := range []string{"t~", "t%7E", "t%7e", "%74~"} {
 		newTextGetter(addresses[0])("/hls/a/" + prefix + "secret/master.m3u8")
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 )
 
-// accessVersion is the format version that stores IsSigned and FirstRevision.
-const accessVersion = 5
+// AccessVersion is the format version that stores IsSigned and FirstRevision.
+const AccessVersion = 5
 
 // NeedsToken reports whether viewers need a playback token for an item of target.
 func (i *Item) NeedsToken(target *channel.Channel) bool {

@@ -85,7 +85,7 @@ func (i *Item) CodeFields(c *wire.Codec) {
 	wire.Int(c, &i.Date)
 	wire.Int(c, &i.WrittenAt)
 	wire.Int(c, &i.DeletedAt)
-	if c.Version() >= accessVersion {
+	if c.Version() >= AccessVersion {
 		wire.Bool(c, &i.IsSigned)
 		wire.Int(c, &i.FirstRevision)
 		wire.Fixed(c, &i.MP4Tag)

@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newTLSClient(sessions tls.ClientSessionCache) *http.Client {
+	config := &tls.Config{InsecureSkipVerify: true, ClientSessionCache: sessions} //nolint:gosec // The test has started the server.
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+}
+
+// A client that only writes, as FFmpeg does, would reset the connection at its close if anything were unread.
+func TestBalancerSendsAPublisherNothingAfterTheHandshake(t *testing.T) {
+	t.Parallel()
+	issuer := httptest.NewTLSServer(nil)
+	defer issuer.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "balancer.pem")
+	require.NoError(t, os.WriteFile(path, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
+	addresses := startCustomBalancer(t, func(http.ResponseWriter, *http.Request) {}, func(command *exec.Cmd) {
+		command.Env = append(command.Env, "LB_CERTIFICATE="+path, "LB_RTMPS_BIND="+reserveAddress(t))
+	})
+
+	sessions := tls.NewLRUClientSessionCache(1)
+	conn, err := tls.Dial("tcp", addresses[0], &tls.Config{InsecureSkipVerify: true, ServerName: "balancer", ClientSessionCache: sessions}) //nolint:gosec // Likewise.
+	require.NoError(t, err)
+	defer conn.Close()
+	afterHandshake, _ := sessions.Get("balancer")
+	_, err = io.WriteString(conn, "GET /readyz HTTP/1.0\r\n\r\n")
+	require.NoError(t, err)
+	_, err = conn.Read(make([]byte, 1))
+	require.NoError(t, err)
+	afterResponse, _ := sessions.Get("balancer")
+	require.True(t, afterHandshake == afterResponse, "a session ticket followed the handshake")
+}
+
+// The timeouts of 30 s are shortened. The server needs longer for what the sockets' buffers hold.
+func TestBalancerWaitsForAServerThatPacesAStream(t *testing.T) {
+	t.Parallel()
+	rtmpAddress := reserveAddress(t)
+	addresses := startCustomBalancer(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(2 * time.Second)
+		_, _ = io.Copy(w, r.Body)
+	}, func(command *exec.Cmd) {
+		path := &command.Args[len(command.Args)-1]
+		text, err := os.ReadFile(*path)
+		require.NoError(t, err)
+		*path = filepath.Join(t.TempDir(), "haproxy.cfg")
+		require.NoError(t, os.WriteFile(*path, regexp.MustCompile(`(timeout (server|tunnel)) 30s`).ReplaceAll(text, []byte("$1 1s")), 0o600))
+		command.Env = append(command.Env, "LB_RTMP_BIND="+rtmpAddress)
+	})
+	for _, address := range []string{addresses[0], rtmpAddress} {
+		response, err := newTLSClient(nil).Post("http://"+address+"/v1/ingest/finals", "video/mp2t", strings.NewReader("stream"))
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, "stream", string(body))
+	}
+}
+
+// nginx's cache manager would log an alert for each such entry, at times that a test cannot choose.
+func TestPlaylistEntriesOutlastTheLongestBlockingReload(t *testing.T) {
+	site, err := os.ReadFile(shippedEdgePath)
+	require.NoError(t, err)
+	inactive, err := time.ParseDuration(string(regexp.MustCompile(`sparecast_playlists:\w+ inactive=(\w+)`).FindSubmatch(site)[1]))
+	require.NoError(t, err)
+	require.Greater(t, inactive, 12*time.Second)
+}
