@@ -265,7 +265,7 @@ func TestAudioOnlyVariantNeedsNoWorker(t *testing.T) {
 					uriPath := path.Join("/hls/news/sound", match[1]+match[2])
 					audio := []byte(fetchText(c, uriPath))
 					extract := mpegts.ExtractAudio
-					if mode == channel.LatencyLow && (len(segments) > 0 || match[1] != "") {
+					if mode == channel.LatencyLow {
 						extract = mpegts.ExtractPartAudio
 					}
 					expected, err := extract([]byte(fetchText(c, strings.Replace(uriPath, "audio.", "", 1))))

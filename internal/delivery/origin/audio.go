@@ -16,7 +16,7 @@ func (o *Origin) extractAudio(ctx context.Context, data []byte, hasParts bool) (
 		return nil, ctx.Err()
 	}
 	extract := mpegts.ExtractAudio
-	if hasParts {
+	if hasParts || mpegts.HasOwnTables(data) { // The segmenter stores the parts of a stream's first segment as one object.
 		extract = mpegts.ExtractPartAudio
 	}
 	audio, err := extract(data)

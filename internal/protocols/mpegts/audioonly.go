@@ -50,10 +50,17 @@ func ExtractPartAudio(data []byte) (audio []byte, _ error) {
 	return append(audio, last...), err
 }
 
+// HasOwnTables reports whether data starts with the tables of NewLayout, which Mux repeats only for another part.
+// Other muxers repeat theirs so often that ExtractPartAudio would inflate the audio.
+func HasOwnTables(data []byte) bool {
+	return len(data) >= 2*PacketSize && getPID(data) == patPID && getPID(data[PacketSize:]) == NewLayout(0, true).PMT.Number
+}
+
+func getPID(packet []byte) uint16 { return binary.BigEndian.Uint16(packet[1:]) & pidMask }
+
 // canStartPart reports whether data, which has at least two packets, starts with PAT and PMT, and continues no frame of its two tracks.
 func canStartPart(data []byte) bool {
 	const startFlag, pmtTableOffset, firstTrackPID, nullPID = 0x40, PacketSize + 5, 0x20, pidMask
-	getPID := func(packet []byte) uint16 { return binary.BigEndian.Uint16(packet[1:]) & pidMask }
 	if getPID(data) != patPID || data[PacketSize+1]&startFlag == 0 || data[pmtTableOffset] != tableIDPMT {
 		return false
 	}
