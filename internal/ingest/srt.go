@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 
@@ -42,10 +41,7 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 	session.countArrivedPackets.Store(new(conn.CountArrivedPackets))
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
 	_ = session.run(func(writer media.SampleWriter) error { return readTransportStream(conn, writer) }, func() {
-		// The other causes must disconnect the caller even if the reader is blocked, so that it reconnects or stops.
-		if errors.Is(context.Cause(session.readContext), errReplaced) {
-			conn.ReleasePackets(session.saveContext)
-		}
+		conn.ReleasePackets(session.saveContext) // They are acknowledged, and Close would discard them.
 		conn.Close()
 	})
 }

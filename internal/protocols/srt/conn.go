@@ -158,6 +158,9 @@ func (h *shutdownHook) Print(topic string, socketID uint32, skip int, getMessage
 			conn := value.(*Conn)
 			conn.controlCount.Add(1)
 			conn.answers.hasNewAnswer.CompareAndSwap(false, topic == answerTopic)
+			if topic == answerTopic && conn.answers.hasCallerTimedOut() {
+				conn.answers.recordAnswer(findOldestAcknowledgement(conn.conn))
+			}
 		}
 	case "control:recv:shutdown:dump":
 		h.accepting.Lock()

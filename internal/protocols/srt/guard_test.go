@@ -12,6 +12,8 @@ import (
 	"github.com/datarhei/gosrt/congestion"
 	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 const (
@@ -230,4 +232,36 @@ func TestPacketsThatAreDueTogetherAreAllRead(t *testing.T) {
 	defer time.AfterFunc(20*time.Second, func() { conn.Close() }).Stop()
 	count, err := io.ReadFull(conn, make([]byte, 4*packetCount))
 	require.NoError(t, err, "%d of %d packets were read", count/4, packetCount)
+}
+
+// A caller that lingers through a pause of the server answers the first new acknowledgement, and ends at once.
+func TestShutdownThatFollowsANewAnswerAfterAPauseIsACleanEnd(t *testing.T) {
+	t.Parallel()
+	const controlAcknowledgement = 0x8002_0000
+	caller := newRawCaller(t)
+	caller.conclude(0)
+	conn := <-caller.accepted
+	defer conn.Close()
+	testenv.WaitUntil(t, time.Minute, "the tracker has a sample", func() bool {
+		conn.answers.mutex.Lock()
+		defer conn.answers.mutex.Unlock()
+		if conn.answers.sampleTime.IsZero() {
+			return false
+		}
+		pauseStart := time.Now().Add(-maxUnansweredDuration - time.Second)
+		conn.answers.sampleTime, conn.answers.answerTime = pauseStart, pauseStart
+		return true
+	})
+	caller.sendPackets(conn, 1)
+	var header [2]uint32
+	for datagram := make([]byte, 1500); header[0] != controlAcknowledgement || header[1] == 0; {
+		_, err := caller.socket.Read(datagram)
+		require.NoError(t, err)
+		_, err = binary.Decode(datagram, binary.BigEndian, &header)
+		require.NoError(t, err)
+	}
+	caller.send(controlAnswer, header[1], 0, caller.peerSocketID, 0)
+	caller.send(controlShutdown, 0, 0, caller.peerSocketID, 0)
+	_, err := io.ReadAll(conn)
+	require.NoError(t, err)
 }

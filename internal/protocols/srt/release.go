@@ -61,6 +61,21 @@ func (c *Conn) ReleasePackets(ctx context.Context) {
 	}
 }
 
+// findOldestAcknowledgement returns when the oldest unanswered acknowledgement was sent, or the zero time. It needs
+// gosrt's ackLock, under which that logs an answer. TestShutdownThatFollowsANewAnswerAfterAPauseIsACleanEnd fails if a
+// new version lacks the fields.
+func findOldestAcknowledgement(conn gosrt.Conn) (oldest time.Time) {
+	field := reflect.ValueOf(conn).Elem().FieldByName("ackNumbers")
+	record := reflect.New(field.Type().Elem())
+	for records := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().MapRange(); records.Next(); {
+		record.Elem().SetIterValue(records)
+		if sendTime := *getField[time.Time](record.Interface(), "timestamp"); oldest.IsZero() || sendTime.Before(oldest) {
+			oldest = sendTime
+		}
+	}
+	return oldest
+}
+
 // getField returns the address of an unexported field. It panics unless the field exists and has type T.
 func getField[T any](structPointer any, name string) *T {
 	field := reflect.ValueOf(structPointer).Elem().FieldByName(name)

@@ -45,6 +45,16 @@ func (a *answerTracker) addSample(acknowledgementCount uint64) {
 	a.acknowledgementCount, a.sampleTime = acknowledgementCount, now
 }
 
+// recordAnswer takes a time at which the answered acknowledgement had not been sent yet. Unlike a sample, that
+// proves at once that the caller has outlasted a pause of this process.
+func (a *answerTracker) recordAnswer(earliestSendTime time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if earliestSendTime.After(a.answerTime) {
+		a.answerTime = earliestSendTime
+	}
+}
+
 func (a *answerTracker) hasCallerTimedOut() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
