@@ -209,12 +209,11 @@ func (h *randomHistory) grantTakeoverGrace() {
 			source.recoverPartDeadlines(now, false, h.findInstant)
 		}
 	}
-	incumbent := c.sessions.incumbent
-	if c.sessions.restartTimeouts(now); !incumbent.IsStream && now-c.activeAt >= segmentTimeout+timing.Failover {
-		c.sessions.incumbent = incumbent
+	if c.sessions.restartTimeouts(now); !c.sessions.incumbent.IsStream && now-c.activeAt >= segmentTimeout+timing.Failover {
+		c.sessions.incumbent.progressedAt = c.activeAt
 	}
 	if c.IsLive() {
-		c.activeAt = max(c.activeAt, now+timing.Failover-c.settings.GetReconnectWindow())
+		c.activeAt, c.isSealing = max(c.activeAt, now+timing.Failover-c.settings.GetReconnectWindow()), false
 	}
 	// A publisher that still waits repeats its claim.
 	c.sessions.claimant = session{}
