@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed.
 Entries describe the code at the time of writing. [The manual](../README.md#documentation) describes it today.
 
-Each file in `bugs/` records one bug: who found it, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists the open ones.
+Each file in `bugs/` records one bug: who found it, its cause, its fix and its test. [Known issues](../README.md#known-issues) lists the open ones.
 
 ## Ingest
 

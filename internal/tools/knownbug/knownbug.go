@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that show open bugs. docs/known-issues.md lists them.
+// Package knownbug marks the tests that show open bugs. The section "Known issues" of README.md lists them.
 package knownbug
 
 import (
@@ -42,7 +42,7 @@ func checkFailure(t *testing.T, failurePattern string) error {
 	case err == nil && bytes.Contains(output, []byte(skipMarker)):
 		t.Skip(skipMarker)
 	case err == nil:
-		return fmt.Errorf("expected a failure, but the test passed; if the bug is fixed, remove ExpectFailure and its row in docs/known-issues.md:\n%s", output)
+		return fmt.Errorf("expected a failure, but the test passed; if the bug is fixed, remove ExpectFailure and its row in README.md:\n%s", output)
 	case !regexp.MustCompile(failurePattern).Match(output):
 		return fmt.Errorf("expected a failure that matches %q, but got %w:\n%s", failurePattern, err, output)
 	}

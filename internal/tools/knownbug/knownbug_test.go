@@ -36,7 +36,7 @@ func TestSkippedBodySkipsItsTest(t *testing.T) {
 
 func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	root := os.DirFS("../../..")
-	page, err := fs.ReadFile(root, "docs/known-issues.md")
+	page, err := fs.ReadFile(root, "README.md")
 	require.NoError(t, err)
 	var listed, expected []string
 	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllSubmatch(page, -1) {
