@@ -103,6 +103,7 @@ func newRecorder(ctx context.Context, s *Service, group *sync.WaitGroup, queues 
 		Service: s, group: group, queue: queues.recordings, epoch: work.Epoch,
 		inheritedSequence: state.GetNextSequence(), pendingSequence: state.GetPendingSequence(), uploads: map[int64]*upload{},
 	}
+	r.pageCopies.pages = map[uint64]*pageCopy{}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.item = catalog.Item{
 		ID: state.ID, Kind: catalog.KindRecording, ChannelName: work.ChannelName, Channel: work.Channel,
@@ -236,7 +237,7 @@ func (r *recorder) advancePage(state recording.Recording) {
 		page.ref, err = r.putPage(r.ctx, &r.item, content)
 		if r.isPageRefused = err != nil; err == nil {
 			r.submitted = page
-			r.pageCopies.addPage(page.ref, content, state.Pages)
+			r.addPageCopy(page.ref, content, state.Pages)
 			r.submitChange(recording.Change{Kind: recording.ChangePage, Sequence: page.firstSequence, Page: page.ref})
 		}
 		return err

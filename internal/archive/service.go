@@ -112,6 +112,7 @@ type Service struct {
 	audioSlots   *semaphore.Weighted
 
 	recordingCount atomic.Int64
+	offeredPages   sync.Map // The *pageCopy values of this server's recorders, by checksum.
 	emptiedIDs     sync.Map // Of the purging items whose files this process has deleted from the bucket.
 }
 
@@ -136,6 +137,7 @@ func New(options Options) (*Service, error) {
 func (s *Service) RegisterPeerRoutes(router httpapi.Router) {
 	s.options.Spool.RegisterPeerRoutes(router)
 	getRetention.Handle(router, func(context.Context, struct{}) (time.Duration, error) { return s.options.GetRetention(), nil })
+	getPageCopy.Handle(router, s.servePageCopy)
 	getWallClock.Handle(router, func(context.Context, struct{}) (int64, error) { return time.Now().UnixNano(), nil })
 }
 

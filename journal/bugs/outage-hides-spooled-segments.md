@@ -6,7 +6,7 @@
 
 **Cause.** A playlist needs all pages, and the earlier ones were only in the archive.
 
-**Fix.** The owner keeps the pages of its unfinished recordings, reads the inherited ones after a takeover, and puts them into the spool when the archive fails. If it fails itself in those seconds, the playlist still waits for the archive.
+**Fix.** The owner keeps the pages of its unfinished recordings, reads the inherited ones after a takeover, and puts them into the spool when the archive fails. A successor that cannot read one asks the other servers; without that, the test failed once in six runs, when the shard moved as the outage began. If the owner crashes in those seconds, the playlist still waits for the archive.
 
 **Cost.** Up to 100 kB of memory per recorded hour, and one read per page at a takeover.
 

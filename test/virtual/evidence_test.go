@@ -161,17 +161,24 @@ func TestRecordingContinuesUnderAnotherIDAfterARecovery(t *testing.T) {
 
 func TestRecordingWithPagesInTheArchivePlaysDuringAnOutage(t *testing.T) {
 	t.Parallel()
-	testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
-		a.setRecord(true)
-		finish := a.startBroadcast("first", 16)
-		time.Sleep(40 * time.Second)
-		Drain.Inject(a.Cluster, a.findOwner())()
-		time.Sleep(10 * time.Second)
-		a.s3.IsRefusing.Store(true)
-		time.Sleep(8 * time.Second)
-		requireStatusEverywhere(a.Cluster, http.StatusOK, getTrackPath(a.listItems(catalog.KindRecording)[0], "source"))
-		finish()
-	})
+	for name, delay := range map[string]time.Duration{"after a move": 10 * time.Second, "during a move": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
+				a.setRecord(true)
+				finish := a.startBroadcast("first", 16)
+				time.Sleep(40 * time.Second)
+				owner := a.findOwner()
+				a.s3.IsRefusing.Store(delay == 0)
+				Drain.Inject(a.Cluster, owner)()
+				time.Sleep(delay)
+				a.s3.IsRefusing.Store(true)
+				time.Sleep(8 * time.Second)
+				requireStatusEverywhere(a.Cluster, http.StatusOK, getTrackPath(a.listItems(catalog.KindRecording)[0], "source"))
+				finish()
+			})
+		})
+	}
 }
 
 func TestLostRecordingsLeaveTheLogDuringAnOutage(t *testing.T) {
