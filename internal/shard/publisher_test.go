@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestUnreportedStreamKeepsItsTurnOnlyWhileItsServerRuns(t *testing.T) {
@@ -86,31 +87,6 @@ func TestResumedBroadcastGetsTheChannelsCurrentLadder(t *testing.T) {
 	})
 }
 
-func TestNewestRenditionListsTheEndedBroadcastUntilTheNextHasAnEntry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startTestCluster(t, 1, nil)
-		owner := c.getServer(c.findOwner())
-		readPlaylist := func(rendition int, minSequence int64) string {
-			text, err := owner.readPlaylist(t.Context(), Query{Channel: 1, Rendition: rendition}, minSequence)
-			require.NoError(t, err)
-			return text
-		}
-		c.save(c.newSource(1, 0))
-		require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
-		ended := readPlaylist(0, 1)
-		require.Contains(t, ended, "#EXT-X-ENDLIST")
-		next := c.newSource(1, 0)
-		next.Broadcast = "next"
-		c.save(next)
-		require.Contains(t, readPlaylist(timeline.SourceIndex, -1), "#EXT-X-MEDIA-SEQUENCE:1\n")
-		time.Sleep(3500 * time.Millisecond)
-		require.Equal(t, ended, readPlaylist(0, -1))
-		started := readPlaylist(0, 1)
-		require.Regexp(t, `(?s)#EXT-X-MEDIA-SEQUENCE:1\n.*#EXTINF`, started)
-		require.Equal(t, started, readPlaylist(0, -1))
-	})
-}
-
 func TestPanicOfAReadLeavesTheShardUnlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
@@ -159,5 +135,25 @@ func TestOnlyCommitsThatAreBlockedOutsideTheStoreEndTheProcess(t *testing.T) {
 		require.Zero(t, abortCount.Load())
 		time.Sleep(3 * time.Second)
 		require.Positive(t, abortCount.Load())
+	})
+}
+
+func TestNewestRenditionListsALastEntryUntilItsViewersHaveReloaded(t *testing.T) {
+	knownbug.ExpectFailure(t, "the last entry is gone", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTestCluster(t, 1, nil)
+			owner := c.getServer(c.findOwner())
+			c.save(c.newSource(1, 0))
+			require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
+			_, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, 0)
+			require.NoError(t, err)
+			next := c.newSource(1, 0)
+			next.Broadcast = "next"
+			c.save(next)
+			text, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, -1)
+			require.NoError(t, err)
+			require.NotContains(t, text, "#EXT-X-ENDLIST", "the channel is live")
+			require.Contains(t, text, "#EXT-X-MEDIA-SEQUENCE:0\n", "the last entry is gone")
+		})
 	})
 }

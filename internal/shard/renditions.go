@@ -32,32 +32,12 @@ func (m *Manager) findRendition(c *channelState, windowID timeline.WindowID, con
 	return timeline.SourceIndex, true, nil
 }
 
-// findOutgoingWindow returns the ended window that still answers a query for rendition of the newest one, or nil.
-func (m *Manager) findOutgoingWindow(c *channelState, query Query, rendition int, minSequence int64) *timeline.Channel {
-	if c == nil || query.Window != 0 || rendition < 0 {
-		return nil
-	}
-	outgoing := c.log.FindOutgoingWindow(rendition)
-	if outgoing == nil || minSequence >= outgoing.GetNextSequence() || outgoing.HasObjectBelow(query.BanEndRevision) {
-		return nil
-	}
-	if index, _, err := m.findRendition(c, outgoing.GetWindowID(), query.Rendition, query.Name); err != nil || index < 0 {
-		return nil
-	}
-	return outgoing
-}
-
 // readRendition is channelState.readPlaylist for a query whose rendition is not resolved.
 func (m *Manager) readRendition(c *channelState, query Query, minSequence int64, now time.Duration) (text []byte, changed <-chan struct{}, err error) {
-	rendition, isAudio, err := m.findRendition(c, query.Window, query.Rendition, query.Name)
-	if err != nil {
+	var isAudio bool
+	if query.Rendition, isAudio, err = m.findRendition(c, query.Window, query.Rendition, query.Name); err != nil {
 		return nil, nil, err
 	}
-	if outgoing := m.findOutgoingWindow(c, query, rendition, minSequence); outgoing != nil {
-		query.Window = outgoing.GetWindowID()
-		return m.readRendition(c, query, minSequence, now)
-	}
-	query.Rendition = rendition
 	if text, changed, err = c.readPlaylist(query, minSequence, now); isAudio && len(text) > 0 {
 		text = hls.ConvertToAudio(text, c.log.FindWindow(query.Window).GetAudioName())
 	}

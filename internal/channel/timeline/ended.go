@@ -33,15 +33,6 @@ func (c *Channel) FindWindow(id WindowID) *Channel {
 	return nil
 }
 
-// FindOutgoingWindow returns the window that precedes the newest one, until that has an entry in a rendition. Otherwise,
-// or if that window is no longer listed, it returns nil. A client that polls needs this time to see the last entry.
-func (c *Channel) FindOutgoingWindow(rendition int) *Channel {
-	if len(c.endedWindows) == 0 || c.GetPosition(rendition, ViewGaps).NextSequence > c.firstSequence {
-		return nil
-	}
-	return c.endedWindows[len(c.endedWindows)-1]
-}
-
 // proposeWindow returns the records that precede the first source of a window.
 func (c *Channel) proposeWindow(first *Source) []Record {
 	switch {
