@@ -157,9 +157,8 @@ func (h *shutdownHook) Print(topic string, socketID uint32, skip int, getMessage
 		if value, isOpen := h.conns.Load(socketID); isOpen {
 			conn := value.(*Conn)
 			conn.controlCount.Add(1)
-			conn.answers.hasNewAnswer.CompareAndSwap(false, topic == answerTopic)
-			if topic == answerTopic && conn.answers.hasCallerTimedOut() {
-				conn.answers.recordAnswer(findOldestAcknowledgement(conn.conn))
+			if topic == answerTopic {
+				conn.answers.recordAnswer(func() time.Time { return findOldestAcknowledgement(conn.conn) })
 			}
 		}
 	case "control:recv:shutdown:dump":

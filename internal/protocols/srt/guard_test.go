@@ -245,11 +245,10 @@ func TestShutdownThatFollowsANewAnswerAfterAPauseIsACleanEnd(t *testing.T) {
 	testenv.WaitUntil(t, time.Minute, "the tracker has a sample", func() bool {
 		conn.answers.mutex.Lock()
 		defer conn.answers.mutex.Unlock()
-		if conn.answers.sampleTime.IsZero() {
+		if conn.answers.heardTime.IsZero() {
 			return false
 		}
-		pauseStart := time.Now().Add(-maxUnansweredDuration - time.Second)
-		conn.answers.sampleTime, conn.answers.answerTime = pauseStart, pauseStart
+		conn.answers.heardTime = time.Now().Add(-maxUnansweredDuration - time.Second)
 		return true
 	})
 	caller.sendPackets(conn, 1)
@@ -264,4 +263,20 @@ func TestShutdownThatFollowsANewAnswerAfterAPauseIsACleanEnd(t *testing.T) {
 	caller.send(controlShutdown, 0, 0, caller.peerSocketID, 0)
 	_, err := io.ReadAll(conn)
 	require.NoError(t, err)
+}
+
+// After a long pause, the backlog with its old answers can take several samples before the shutdown is reached.
+func TestOldAnswersAfterAPauseProveNoLiveCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var answers answerTracker
+		answers.addSample(1)
+		sendTime := time.Now()
+		time.Sleep(6 * time.Second)
+		for range 8 {
+			answers.recordAnswer(func() time.Time { return sendTime })
+			answers.addSample(1)
+			time.Sleep(250 * time.Millisecond)
+		}
+		require.True(t, answers.hasCallerTimedOut())
+	})
 }

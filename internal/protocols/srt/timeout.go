@@ -3,7 +3,6 @@ package srt
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,40 +22,39 @@ var errCallerSilent = ConnectionLostError(fmt.Sprintf("SRT caller sent no packet
 var errCallerTimeout = ConnectionLostError("SRT caller gave up, because it received nothing from this server")
 
 // answerTracker tells a caller's timeout from its clean end, which have the same shutdown message.
-// A caller that hears the listener answers each acknowledgement.
+// A caller that hears the listener answers each acknowledgement. An answer is dated by that acknowledgement,
+// because after a pause of this process the socket holds old ones.
 type answerTracker struct {
-	hasNewAnswer atomic.Bool
-
-	mutex                  sync.Mutex
-	acknowledgementCount   uint64
-	sampleTime, answerTime time.Time
+	mutex                sync.Mutex
+	acknowledgementCount uint64
+	heardTime            time.Time // The caller has heard the listener since then. Zero before the first sample.
 }
 
 // addSample must be called several times a second, with the number of acknowledgements sent so far.
+// A caller that has nothing to answer hears keepalives, unless it may have given up already.
 func (a *answerTracker) addSample(acknowledgementCount uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	now := time.Now()
-	isAnswered := a.hasNewAnswer.Swap(false) || acknowledgementCount == a.acknowledgementCount
-	// After a pause of this process, the answers are old ones.
-	if a.sampleTime.IsZero() || isAnswered && now.Sub(a.sampleTime) < maxUnansweredDuration {
-		a.answerTime = now
+	if a.heardTime.IsZero() || acknowledgementCount == a.acknowledgementCount && time.Since(a.heardTime) <= maxUnansweredDuration {
+		a.heardTime = time.Now()
 	}
-	a.acknowledgementCount, a.sampleTime = acknowledgementCount, now
+	a.acknowledgementCount = acknowledgementCount
 }
 
-// recordAnswer takes a time at which the answered acknowledgement had not been sent yet. Unlike a sample, that
-// proves at once that the caller has outlasted a pause of this process.
-func (a *answerTracker) recordAnswer(earliestSendTime time.Time) {
+// recordAnswer calls findSendTime, unless heardTime is recent, for a time that the answered acknowledgement does not precede.
+func (a *answerTracker) recordAnswer(findSendTime func() time.Time) {
+	const resolution = 250 * time.Millisecond
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if earliestSendTime.After(a.answerTime) {
-		a.answerTime = earliestSendTime
+	if time.Since(a.heardTime) > resolution {
+		if sendTime := findSendTime(); sendTime.After(a.heardTime) {
+			a.heardTime = sendTime
+		}
 	}
 }
 
 func (a *answerTracker) hasCallerTimedOut() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return !a.answerTime.IsZero() && time.Since(a.answerTime) > maxUnansweredDuration
+	return !a.heardTime.IsZero() && time.Since(a.heardTime) > maxUnansweredDuration
 }
