@@ -195,18 +195,22 @@ func (c *Cluster) GetStatus() admin.Status {
 	return status
 }
 
-// WaitUntilRepaired returns once the cluster tolerates another failure: every server is ready, and
-// every object has two copies.
-func (c *Cluster) WaitUntilRepaired() {
-	c.t.Helper()
+// IsRepaired reports whether the cluster tolerates another failure: every server is ready, and every object has two copies.
+func (c *Cluster) IsRepaired() bool {
 	isDegraded := func(s admin.ServerStatus) bool {
 		return !s.Live || s.Draining || s.Error != "" || s.DiskFailing || s.UnderReplicated > 0
 	}
+	return !slices.ContainsFunc(c.Servers, func(s *Server) bool { return !c.IsReady(s) }) && !slices.ContainsFunc(c.GetStatus().Servers, isDegraded)
+}
+
+// WaitUntilRepaired returns once IsRepaired holds.
+func (c *Cluster) WaitUntilRepaired() {
+	c.t.Helper()
 	// The effects of a short fault can begin after its end, so the cluster must stay healthy for a second.
 	healthyCount := 0
 	c.WaitUntil("the cluster is repaired", func() bool {
 		healthyCount++
-		if slices.ContainsFunc(c.Servers, func(s *Server) bool { return !c.IsReady(s) }) || slices.ContainsFunc(c.GetStatus().Servers, isDegraded) {
+		if !c.IsRepaired() {
 			healthyCount = 0
 		}
 		return healthyCount > int(time.Second/pollInterval)
