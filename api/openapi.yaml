@@ -1082,7 +1082,7 @@ paths:
       operationId: restoreBackup
       tags: [cluster]
       summary: Add the content of a backup
-      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted. A channel gets the backup's recordings and read tokens only if it has the backup's stream key. What the backup or the cluster has hidden stays hidden. The body may take any time while it progresses. `sparecast restore` sends a large backup's `recordings`, with their channels, and its `usage` in further requests.
+      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted. A channel gets the backup's recordings only if it has its origin or stream key, and its read tokens only with that key. Another channel of the name is overwritten only with `skip_deleted=false`, and never if it replaced a deleted one. To lift a ban, change a key, open media, enable a pool or revive a deleted channel, repeat the request with the `ETag` of its 428 in `If-Match`; it then gets 412 if that record has changed since. What the backup or the cluster has hidden stays hidden. The body may take any time while it progresses. `sparecast restore` sends a large backup's `recordings`, with their channels, and its `usage` in further requests.
       parameters:
         - name: on_conflict
           in: query
@@ -1503,6 +1503,7 @@ components:
           type: object
           description: The IDs that each signed channel has had. A restored channel gets a new one, and still accepts these in a playback token's `channel_id`.
           additionalProperties: {type: array, maxItems: 8, items: {type: string}}
+        channel_origins: {type: object, additionalProperties: {type: string}, description: Identifies each channel across restores and key rotations.}
         archive_retention_days: {type: integer, description: "The value in effect. A restore treats it as a setting if the cluster's is shorter."}
         cluster_secret_fingerprint: {type: string, description: Tells whether a restore keeps the SRT passphrases.}
         usage:

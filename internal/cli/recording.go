@@ -89,7 +89,7 @@ func exportRecording(ctx context.Context, client *admin.Client, arguments []stri
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(client.ExportRecording(ctx, id, fileName, file), file.Close()); err != nil {
+	if err := errors.Join(client.ExportRecording(ctx, id, fileName, file), file.Sync(), file.Close()); err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return map[string]string{"file": path}, nil

@@ -115,7 +115,7 @@ func (c *testCluster) readBackup() (backup map[string]any) {
 	encoded, err := c.Admin.CreateBackup(c.t.Context())
 	require.NoError(c.t, err)
 	require.NoError(c.t, json.Unmarshal(encoded, &backup))
-	for _, field := range []string{"created_at", "cluster_secret_fingerprint", "usage"} {
+	for _, field := range []string{"created_at", "channel_origins", "cluster_secret_fingerprint", "usage"} {
 		delete(backup, field)
 	}
 	return backup

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -215,5 +217,35 @@ func TestBackupJustAfterABanHidesTheBannedClip(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.True(t, a.listItems(catalog.KindClip)[0].Withdrawn)
 		requireStatusEverywhere(a.Cluster, http.StatusNotFound, clip.PlaylistURL)
+	})
+}
+
+// pausingWriter pauses every server at the first write.
+type pausingWriter struct{ pause func() }
+
+func (w pausingWriter) Write(data []byte) (int, error) {
+	w.pause()
+	return len(data), nil
+}
+
+func TestExportEndsWhenItsServerIsPaused(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 3)()
+		id := a.waitUntilReady(catalog.KindRecording, 1)[0].ID
+		a.s3.Latency.Store(int64(time.Second))
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		defer cancel()
+		var reverts []func()
+		err := a.Admin.ExportRecording(ctx, id, "source.ts", pausingWriter{sync.OnceFunc(func() {
+			for _, s := range a.Servers {
+				reverts = append(reverts, Pause.Inject(a.Cluster, s))
+			}
+		})})
+		for _, revert := range reverts {
+			revert()
+		}
+		require.ErrorContains(t, err, "sent nothing")
 	})
 }

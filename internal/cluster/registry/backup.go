@@ -31,6 +31,8 @@ type Backup struct {
 
 	// The remaining fields need format version 5.
 
+	// ChannelOrigins identifies each channel, by its name.
+	ChannelOrigins map[string]string `json:"channel_origins,omitempty"`
 	// RetentionDays is archive.retention_days in effect, also if a configuration file sets it.
 	RetentionDays *int `json:"archive_retention_days,omitempty"`
 	// SecretFingerprint tells whether a cluster has the same secret, and so derives the same SRT passphrases.
@@ -46,7 +48,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 			Ladders: r.mirror.ladders.listValues(),
 		}
 		if r.HasBackupExtensions() {
-			backup.SecretFingerprint = r.computeSecretFingerprint()
+			backup.ChannelOrigins, backup.SecretFingerprint = map[string]string{}, r.computeSecretFingerprint()
 			if days, isKnown := r.getRetentionDays(backup.Settings); isKnown && r.options.HasArchive {
 				backup.RetentionDays = &days
 			}
@@ -56,7 +58,9 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 				settings := record.ChannelSettings
 				settings.Viewers = r.mirror.getViewerCount(record)
 				backup.Channels = append(backup.Channels, settings)
-				backup.addPlaybackIDs(record)
+				if backup.addPlaybackIDs(record); backup.ChannelOrigins != nil {
+					backup.ChannelOrigins[record.Name] = record.getOrigin()
+				}
 			}
 		}
 		return backup, nil

@@ -50,7 +50,7 @@ func (b Backup) validatePlaybackIDs() error {
 // restoreFormerIDs adds the backup's IDs to a record that has the backup's settings, and so its stream key.
 func (s *restoration) restoreFormerIDs(record channelRecord) {
 	isCurrent := func(id string) bool { return id == record.ID.String() }
-	if ids := slices.DeleteFunc(slices.Clone(s.playbackIDs[record.Name]), isCurrent); len(ids) > 0 && record.IsSigned() {
+	if ids := slices.DeleteFunc(slices.Clone(s.backup.PlaybackIDs[record.Name]), isCurrent); len(ids) > 0 && record.IsSigned() {
 		record.FormerIDs = mergeIDs(record.FormerIDs, ids)
 		s.channels.putDrafted(s.draft, record.Name, record)
 	}

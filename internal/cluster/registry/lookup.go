@@ -18,6 +18,7 @@ type channelRecord struct {
 	ID channel.ID `json:"id"`
 	ChannelSettings
 	FormerIDs []string  `json:"former_ids,omitempty"` // As in channel.Channel.
+	Origin    string    `json:"origin,omitempty"`     // Set by a restore; see origins.go.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	versionStamp
 	// These are stored under keys of their own.

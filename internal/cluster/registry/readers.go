@@ -86,7 +86,7 @@ func (s *restoration) rebindScope(record *token) bool {
 		return true
 	}
 	target := s.channels.getDrafted(s.draft, record.Channel)
-	if !target.exists() || target.KeyHash != s.keyHashes[record.Channel] {
+	if !target.exists() || target.KeyHash != s.savedChannels[record.Channel].KeyHash {
 		return false
 	}
 	record.ChannelID = target.ID

@@ -28,6 +28,8 @@ type RestoreOptions struct {
 	RevivesDeleted bool
 	// ReplacesOriginal is the operator's confirmation that the backup's cluster no longer runs. The registry ignores it.
 	ReplacesOriginal bool
+	// Precondition, unless nil, is needed to loosen access. Its version is from GetVersion, and no later write is undone that way.
+	Precondition *Precondition
 }
 
 // RestoreResult counts the channels, pools and tokens of a backup by what happened to them.
@@ -45,7 +47,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, options.OnConflict) {
 		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, options.OnConflict)
 	}
-	if err := cmp.Or(backup.validate(), backup.validatePlaybackIDs(), r.checkSpace()); err != nil {
+	if err := cmp.Or(backup.validate(), backup.validatePlaybackIDs(), backup.validateOrigins(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
 	steps, err := r.planKeyRestore(backup.SigningKeys)
@@ -64,7 +66,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		return RestoreResult{}, err
 	}
 	steps = append(steps, ladderSteps...)
-	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), keyHashes: map[string]string{}, playbackIDs: backup.PlaybackIDs}
+	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), savedChannels: map[string]ChannelSettings{}, backup: backup, storesOrigins: r.HasBackupExtensions()}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
@@ -74,7 +76,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		if err := r.checkFeatures(settings.Features); err != nil {
 			return RestoreResult{}, fmt.Errorf("channel %q: %w", settings.Name, err)
 		}
-		plan.keyHashes[settings.Name] = settings.KeyHash
+		plan.savedChannels[settings.Name] = settings
 		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
 	}
 	var finalSteps []func(*restoration)
@@ -113,10 +115,11 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 // restorePlan is what the batches of one restore share.
 type restorePlan struct {
 	RestoreOptions
-	nonce       string
-	keyHashes   map[string]string // Of the backup's channels, by name.
-	playbackIDs map[string][]string
-	isUnused    bool // The registry had no channel.
+	nonce         string
+	savedChannels map[string]ChannelSettings // Normalized, by name.
+	backup        Backup
+	storesOrigins bool
+	isUnused      bool // The registry had no channel.
 	// mayLackTombstones says that an unknown channel may have been deleted since the backup.
 	mayLackTombstones bool
 }
@@ -136,6 +139,7 @@ type restoration struct {
 	restorePlan
 	result    RestoreResult
 	conflicts []string
+	refusal   error // Of the precondition.
 }
 
 // runRestoreSteps adds to counts. After a conflict the draft still holds the other steps' writes,
@@ -149,7 +153,30 @@ func runRestoreSteps(d *draft, steps []func(*restoration), plan restorePlan, cou
 		examples := strings.Join(s.conflicts[:min(len(s.conflicts), 5)], "; ")
 		return counts, fmt.Errorf("%w in %d entries, with on_conflict=%s: %s", ErrConflict, len(s.conflicts), s.OnConflict, examples)
 	}
+	if s.refusal != nil {
+		return counts, s.refusal
+	}
 	return s.result, nil
+}
+
+// GetVersion returns, from memory, a version that no record exceeds, and that each later write does.
+func (r *Registry) GetVersion() Version {
+	r.mirror.mutex.RLock()
+	defer r.mirror.mutex.RUnlock()
+	return Version(r.mirror.revisions[headKey] * versionsPerRevision)
+}
+
+// mayLoosen reports whether the precondition allows action on a record with version. A restore may be delayed like any write.
+func (s *restoration) mayLoosen(action string, version Version) bool {
+	switch p := s.Precondition; {
+	case p == nil || p.RequiresPresence || slices.ContainsFunc(p.Versions, func(seen Version) bool { return version <= seen }):
+		return true
+	case p.Versions == nil:
+		s.refusal = fmt.Errorf("%w: to %s, repeat the restore with this response's ETag in If-Match", ErrPreconditionRequired, action)
+	default:
+		s.refusal = fmt.Errorf("%w: the restore would %s, which has changed since the ETag in If-Match", ErrPreconditionFailed, action)
+	}
+	return false
 }
 
 // decideWrite counts one entry and reports whether to store it. An equal one is stored too, which raises its version.
@@ -186,20 +213,44 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 		s.recordConflict("channel " + settings.Name + " may have been deleted since the backup, and needs skip_deleted=false (--revive)")
 		return
 	}
+	// releaseKey has made these checks for a channel with an interim key.
+	if (existing == nil || existing.KeyHash != s.getInterimKeyHash(settings.Name)) && !s.mayReplaceChannel(existing, settings) {
+		return
+	}
 	if s.checkLadder(settings.Ladder) != nil {
 		s.recordConflict("channel " + settings.Name + " has the unknown ladder " + settings.Ladder)
 		return
 	}
 	if s.isKeyTaken(settings) && !s.releaseKey(settings.KeyHash) {
-		s.recordConflict("the stream key of channel " + settings.Name + " belongs to another channel")
+		if s.refusal == nil {
+			s.recordConflict("the stream key of channel " + settings.Name + " belongs to another channel")
+		}
 		return
 	}
 	if existing.exists() {
 		settings.Viewers = existing.Viewers // The backup's count is outdated, and no conflict.
 	}
 	if s.decideWrite("channel "+settings.Name, existing.exists(), existing.exists() && existing.ChannelSettings == settings) {
-		s.restoreFormerIDs(*s.replaceChannel(existing, settings))
+		record := *s.replaceChannel(existing, settings)
+		// An origin from a key does not replace a real one.
+		if origin := s.backup.getOrigin(settings); s.storesOrigins && origin != record.getOrigin() && (!existing.exists() || !strings.HasPrefix(origin, keyOriginPrefix)) {
+			record.Origin = origin
+			s.channels.putDrafted(s.draft, record.Name, record)
+		}
+		s.restoreFormerIDs(record)
 	}
+}
+
+// mayReplaceChannel records why settings must not replace existing, which may be nil or a tombstone. decideWrite handles the other conflicts.
+func (s *restoration) mayReplaceChannel(existing *channelRecord, settings ChannelSettings) bool {
+	if existing.exists() && s.OnConflict != ConflictOverwrite {
+		return true
+	} else if description := s.describeOtherChannel(settings, existing); description != "" {
+		s.recordConflict(description)
+		return false
+	}
+	action := describeGuardedChange(existing, settings, false)
+	return action == "" || s.mayLoosen(action+" "+describeChannel(settings.Name), existing.Version)
 }
 
 func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSettings) *channelRecord {
@@ -210,7 +261,9 @@ func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSe
 func (s *restoration) releaseKey(keyHash string) bool {
 	name := *s.keyOwners.getDrafted(s.draft, keyHash)
 	owner := s.channels.getDrafted(s.draft, name)
-	if s.OnConflict != ConflictOverwrite || s.keyHashes[name] == "" || !owner.exists() {
+	if s.OnConflict != ConflictOverwrite || s.savedChannels[name].KeyHash == "" || !owner.exists() {
+		return false
+	} else if !s.mayReplaceChannel(owner, s.savedChannels[name]) {
 		return false
 	}
 	settings := owner.ChannelSettings
@@ -222,6 +275,9 @@ func (s *restoration) releaseKey(keyHash string) bool {
 func (s *restoration) restorePool(pool Pool) {
 	existing := s.pools.getDrafted(s.draft, pool.Name)
 	isEqual := existing != nil && existing.Pool == pool
+	if s.OnConflict == ConflictOverwrite && existing != nil && existing.Disabled && !pool.Disabled && !s.mayLoosen("enable pool "+pool.Name, existing.Version) {
+		return
+	}
 	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && (!s.isUnused || !s.isSeededPool(existing.Pool)), isEqual) {
 		s.putPool(pool, "")
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive"
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/usage"
 )
@@ -87,7 +86,9 @@ func parseRestoreOptions(r *http.Request) (options registry.RestoreOptions, _ er
 	options.RevivesDeleted = r.URL.Query().Has("skip_deleted") && !skipsDeleted
 	replacesOriginal, replaceErr := parseFlag(r, "replaces_original")
 	options.ReplacesOriginal = replacesOriginal
-	return options, cmp.Or(skipErr, replaceErr)
+	precondition, err := ParsePrecondition(r)
+	options.Precondition = &precondition
+	return options, cmp.Or(skipErr, replaceErr, err)
 }
 
 func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
@@ -118,7 +119,9 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 				"If this cluster replaces the original, set it with 'sparecast settings set'.", webhookURLKey)
 		}
 	}
-	if result.RestoreResult, err = h.registry.Restore(ctx, backup.Backup, options); err != nil {
+	if result.RestoreResult, err = h.registry.Restore(ctx, backup.Backup, options); errors.Is(err, registry.ErrPreconditionRequired) {
+		return 0, versionedBody{version: h.registry.GetVersion()}, err
+	} else if err != nil {
 		return 0, nil, err
 	}
 	ladderNames := h.registry.ListOversizedLadders(backup.Backup)
@@ -139,23 +142,17 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	return http.StatusOK, result, nil
 }
 
-// restoreRecordings skips those of a channel that has another stream key than in the backup. It may be another broadcaster's, and public.
-func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, options registry.RestoreOptions, result *RestoreResult) error {
-	keyHashes, archiveOptions := map[string]string{}, archive.RestoreOptions{ChannelIDs: map[string]channel.ID{}, RevivesDeleted: options.RevivesDeleted}
-	isSigned := map[string]bool{}
+// restoreRecordings skips those of a channel that is not known to be the backup's. It may be another broadcaster's, and public.
+func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, options registry.RestoreOptions, result *RestoreResult) (err error) {
+	archiveOptions, isSigned := archive.RestoreOptions{RevivesDeleted: options.RevivesDeleted}, map[string]bool{}
 	for _, saved := range backup.Channels {
-		keyHashes[saved.Name], archiveOptions.CreatedAt = saved.KeyHash, backup.CreatedAt // A backup without channels supersedes none.
+		archiveOptions.CreatedAt = backup.CreatedAt // A backup without channels supersedes none.
 		isSigned[saved.Name] = saved.IsSigned()
 	}
 	for _, item := range backup.Recordings { // Release 0.4 marked none.
 		item.IsSigned = item.IsSigned || isSigned[item.ChannelName]
 	}
-	err := h.registry.VisitChannels(ctx, func(c channel.Channel) {
-		if c.KeyHash == keyHashes[c.Name] {
-			archiveOptions.ChannelIDs[c.Name] = c.ID
-		}
-	})
-	if err != nil {
+	if archiveOptions.ChannelIDs, err = h.registry.MatchChannels(ctx, backup.Backup); err != nil {
 		return err
 	}
 	counts, err := h.archive.RestoreBackup(ctx, backup.catalogBackup, archiveOptions)
@@ -166,7 +163,7 @@ func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, opt
 		Created: counts.Created, Unchanged: counts.Unchanged, Overwritten: counts.Merged,
 		Skipped: counts.Deleted + counts.WithoutChannel + counts.WithoutFiles + counts.Superseded + counts.InProgress,
 	})
-	result.warnIf(counts.WithoutChannel > 0, "Recordings were skipped because their channel is missing, was deleted, or has another stream key than in the backup.")
+	result.warnIf(counts.WithoutChannel > 0, "Recordings were skipped because their channel is missing, was deleted, or is not the backup's channel of that name.")
 	result.warnIf(counts.WithoutFiles > 0, "Recordings were skipped because the archive lacks their files. They were purged or still in the spool, or archive.url is not the original's.")
 	result.warnIf(counts.Superseded > 0, "Recordings were skipped because a newer backup that was restored lacks them, so they may have been deleted. --revive adds them.")
 	result.warnIf(len(backup.UnverifiedBans) > 0, UnverifiedBansFormat, backup.UnverifiedBans)

@@ -80,8 +80,11 @@ func TestRestoreRevivesADeletedChannelOnlyOnRequest(t *testing.T) {
 	require.NoError(t, client.DeleteChannel(t.Context(), "a"))
 	_, body := sendRequest(t, server, admintest.Token, "POST /v1/restore", string(backup))
 	require.Regexp(t, `"created":0.*"skipped":1`, body)
-	_, body = sendRequest(t, server, admintest.Token, "POST /v1/restore?skip_deleted=false", string(backup))
-	require.Regexp(t, `"created":1.*"skipped":0`, body)
+	status, _ := sendRequest(t, server, admintest.Token, "POST /v1/restore?skip_deleted=false", string(backup))
+	require.Equal(t, http.StatusPreconditionRequired, status)
+	result, err := client.RestoreBackup(t.Context(), backup, registry.RestoreOptions{OnConflict: registry.ConflictFail, RevivesDeleted: true})
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 0}, []int{result.Created, result.Skipped})
 }
 
 // newInterceptedClient returns a client whose first write goes to intercept, which can forward it to server.

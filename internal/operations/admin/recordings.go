@@ -171,6 +171,12 @@ func (c *Client) ExportRecording(ctx context.Context, id, fileName string, outpu
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(bulkTimeout, func() {
+		cancel(fmt.Errorf("the export is incomplete, because its server sent nothing for %v; repeat it", bulkTimeout))
+	})
+	defer timer.Stop()
 	export, err := http.NewRequestWithContext(ctx, http.MethodGet, exportURL, nil)
 	if err != nil {
 		return err
@@ -184,7 +190,9 @@ func (c *Client) ExportRecording(ctx context.Context, id, fileName string, outpu
 	if response.StatusCode != http.StatusOK {
 		return httpapi.ReadError(response)
 	}
-	if _, err = io.Copy(output, response.Body); errors.Is(err, io.ErrUnexpectedEOF) {
+	if _, err = io.Copy(output, progressReader{response.Body, func() { timer.Reset(bulkTimeout) }}); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("the export is incomplete, because the server failed or a file of the archive is corrupt or unavailable: %w", err)
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
@@ -91,13 +92,16 @@ func splitBackup(data []byte) (bodies [][]byte, _ error) {
 	}
 	start := 0
 	for _, end := range listBatchEnds(recordings) {
-		channels := map[string]json.RawMessage{}
+		channels, origins := map[string]json.RawMessage{}, map[string]string{}
 		for _, index := range indexes[start:end] {
 			if name := file.Recordings[index].ChannelName; channelsByName[name] != nil {
-				channels[name] = channelsByName[name]
+				channels[name], origins[name] = channelsByName[name], file.ChannelOrigins[name]
 			}
 		}
 		batch := newBatch()
+		if file.ChannelOrigins != nil {
+			batch["channel_origins"], _ = json.Marshal(origins) // Strings cannot fail.
+		}
 		batch["channels"], batch["recordings"], start = encodeList(slices.Collect(maps.Values(channels))), encodeList(recordings[start:end]), end
 		addBody(batch)
 	}
@@ -120,8 +124,15 @@ func (c *Client) RestoreBackup(ctx context.Context, backup []byte, options regis
 	if options.ReplacesOriginal {
 		query.Set("replaces_original", "true")
 	}
+	header := http.Header{}
 	for index, body := range bodies {
-		result, err := callAPI[RestoreResult](ctx, c, request{method: http.MethodPost, path: "/v1/restore?" + query.Encode(), body: body, timeout: bulkTimeout})
+		batch := request{method: http.MethodPost, path: "/v1/restore?" + query.Encode(), body: body, timeout: bulkTimeout, header: header}
+		received, err := c.sendRequest(ctx, batch)
+		if index == 0 && httpapi.GetErrorStatus(err) == http.StatusPreconditionRequired { // It loosens access.
+			header.Set("If-Match", received.etag)
+			received, err = c.sendRequest(ctx, batch)
+		}
+		result, err := decodeReply[RestoreResult](received, err)
 		switch {
 		case index == 0 && err != nil:
 			return total, err
