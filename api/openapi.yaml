@@ -1525,7 +1525,7 @@ components:
             properties:
               id: {type: string}
               channel: {$ref: "#/components/schemas/Name"}
-              evidence: {type: object, additionalProperties: true, description: "As in `recordings`, for evidence of a deleted channel, which admins can still export."}
+              evidence: {type: object, description: "As in `recordings`, for evidence of a deleted channel, which admins can still export."}
         unverified_bans: {type: array, items: {type: string}, description: "Channels whose shard did not answer, so that `withdrawn` may lack their latest ban."}
         unfinished_recordings:
           type: array

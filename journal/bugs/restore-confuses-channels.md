@@ -11,3 +11,5 @@
 **Cost.** 17 bytes and the name for each channel in a backup. Such an overwrite gets 409.
 
 **Test.** `TestRestoreKnowsAChannelByItsOrigin`.
+
+The script's interruption was adapted, because an unavailable archive now stops a restore before any change.

@@ -19,6 +19,9 @@ import (
 
 // schema is the part of JSON Schema that api/openapi.yaml uses for responses.
 type schema struct {
+	// AdditionalProperties describes the values of a map. It may also be a boolean, which documents none.
+	AdditionalProperties any `yaml:"additionalProperties"`
+
 	Ref        string `yaml:"$ref"`
 	Type       string
 	Enum       []string
@@ -83,7 +86,11 @@ func (d openAPIDocument) requireSchema(t *testing.T, s schema, value any, locati
 			require.Contains(t, value, name, location)
 		}
 		for name, property := range value {
-			d.requireSchema(t, s.Properties[name], property, location+"."+name)
+			propertySchema, isDocumented := s.Properties[name]
+			if values, isMap := s.AdditionalProperties.(map[string]any); isMap && !isDocumented {
+				propertySchema.Type, _ = values["type"].(string)
+			}
+			d.requireSchema(t, propertySchema, property, location+"."+name)
 		}
 	case []any:
 		matchingTypes = []string{"array"}

@@ -124,11 +124,11 @@ func (r *Registry) planSettingsRestore(backup Backup) (steps []func(*restoration
 			// In a cluster in use, the operator has also chosen a value that no override sets.
 			exists, isEqual := hasOverride || !s.isUnused, previous == r.resolveSetting(settings, key)
 			isOpening := exists && !isEqual && s.OnConflict == ConflictOverwrite && key == "allow_direct_playback"
-			if isOpening && !s.mayLoosen("change the setting "+key, r.GetSettings().Version) {
-				return
-			} else if exists && isEqual && !hasOverride {
+			switch {
+			case isOpening && !s.mayLoosen("change the setting "+key, r.GetSettings().Version):
+			case exists && isEqual && !hasOverride:
 				s.result.Unchanged++
-			} else if s.decideWrite("setting "+key, exists, isEqual) {
+			case s.decideWrite("setting "+key, exists, isEqual):
 				_, _ = s.settings.putValue(s.draft, settings, Precondition{}, "") // Only a precondition can fail.
 			}
 		})
