@@ -6,8 +6,8 @@
 
 **Cause.** The server reads such a file in real time, and the sockets' buffers hold more than 30 s of it. HAProxy took that for inactivity.
 
-**Fix.** Streams have a timeout of 20 minutes, which is 15 MB at 100 kbit/s. The servers end idle streams themselves. `tcp-ut` ends the connection to a server that accepts no byte for 30 s, as the old timeout did.
+**Fix.** Streams have a timeout of 20 minutes, which is 15 MB at 100 kbit/s. The servers end idle streams themselves. `tcp-ut` ends the connection to a server that accepts no byte for 30 s, as the old timeout did. It first stood in `default-server`, where HAProxy 2.6 accepts and ignores it.
 
 **Cost.** A stream that the buffers hold entirely waits up to 20 minutes for the response of a paused server.
 
-**Test.** `TestBalancerWaitsForAServerThatPacesAStream`.
+**Test.** `TestBalancerWaitsForAServerThatPacesAStream` and `TestBalancerDisconnectsAStreamWhoseServerReadsNothing`.

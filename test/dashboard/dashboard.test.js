@@ -43,7 +43,7 @@ test('takes the token from the fragment, and removes it from the address', async
   assert.equal(page.url(), `${baseURL}/#channel=demo-2`);
   await page.keyboard.press('Escape');
   await waitForText('#figures', '3 of 3');
-  await waitForText('#identity', 'format version 4');
+  await waitForText('#identity', 'format version 5');
   await waitForText('#members tr', /server-\d\s*running\s*leader/);
   assert.equal(page.url(), `${baseURL}/`);
   await waitForText('#pools tr', /default\s*3\s*3/);

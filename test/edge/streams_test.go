@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -51,21 +52,43 @@ func TestBalancerSendsAPublisherNothingAfterTheHandshake(t *testing.T) {
 	require.True(t, afterHandshake == afterResponse, "a session ticket followed the handshake")
 }
 
-// The timeouts of 30 s are shortened. The server needs longer for what the sockets' buffers hold.
+// shortenTimeouts replaces 30 s by 1 s for the keywords that a regular expression matches.
+func shortenTimeouts(t *testing.T, keywords, rtmpAddress string) func(*exec.Cmd) {
+	return func(command *exec.Cmd) {
+		path := &command.Args[len(command.Args)-1]
+		text, err := os.ReadFile(*path)
+		require.NoError(t, err)
+		*path = filepath.Join(t.TempDir(), "haproxy.cfg")
+		require.NoError(t, os.WriteFile(*path, regexp.MustCompile("("+keywords+") 30s").ReplaceAll(text, []byte("$1 1s")), 0o600))
+		command.Env = append(command.Env, "LB_RTMP_BIND="+rtmpAddress)
+	}
+}
+
+func TestBalancerDisconnectsAStreamWhoseServerReadsNothing(t *testing.T) {
+	t.Parallel()
+	rtmpAddress := reserveAddress(t)
+	addresses := startCustomBalancer(t, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }, shortenTimeouts(t, "tcp-ut", rtmpAddress))
+	for _, address := range []string{addresses[0], rtmpAddress} {
+		conn, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+		_, err = io.WriteString(conn, "POST /v1/ingest/finals HTTP/1.1\r\nHost: balancer\r\nContent-Length: 1000000000000\r\n\r\n")
+		for chunk := make([]byte, 1<<16); err == nil; {
+			_, err = conn.Write(chunk)
+		}
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NoError(t, conn.Close())
+	}
+}
+
+// The server needs longer for what the sockets' buffers hold.
 func TestBalancerWaitsForAServerThatPacesAStream(t *testing.T) {
 	t.Parallel()
 	rtmpAddress := reserveAddress(t)
 	addresses := startCustomBalancer(t, func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(2 * time.Second)
 		_, _ = io.Copy(w, r.Body)
-	}, func(command *exec.Cmd) {
-		path := &command.Args[len(command.Args)-1]
-		text, err := os.ReadFile(*path)
-		require.NoError(t, err)
-		*path = filepath.Join(t.TempDir(), "haproxy.cfg")
-		require.NoError(t, os.WriteFile(*path, regexp.MustCompile(`(timeout (server|tunnel)) 30s`).ReplaceAll(text, []byte("$1 1s")), 0o600))
-		command.Env = append(command.Env, "LB_RTMP_BIND="+rtmpAddress)
-	})
+	}, shortenTimeouts(t, "timeout server|timeout tunnel", rtmpAddress))
 	for _, address := range []string{addresses[0], rtmpAddress} {
 		response, err := newTLSClient(nil).Post("http://"+address+"/v1/ingest/finals", "video/mp2t", strings.NewReader("stream"))
 		require.NoError(t, err)
