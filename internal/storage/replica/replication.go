@@ -260,9 +260,9 @@ func (w *replication) selectTarget() *target {
 	}
 	t := w.set.selectTarget(request)
 	if t == nil {
-		t = w.set.selectDrainingTarget(request)
+		return w.set.selectDrainingTarget(request)
 	}
-	return t
+	return w.set.spareNearlyFullDisk(request, t)
 }
 
 // addPreferredPut sends a copy that the write does not rely on to a preferred server that it has avoided only for late requests. That

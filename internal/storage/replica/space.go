@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	spaceReportVersion = 1
+	// A spaceReport has firstReportVersion until the cluster's format is nearlyFullVersion.
+	firstReportVersion, nearlyFullVersion = 1, 5
 	// comparisonInterval is the least time between two comparisons of the disks.
 	comparisonInterval = timing.Poll
 	// A disk with less than minNormalRatio of the median free space loses copies that would be cheapest on it.
@@ -27,25 +28,36 @@ const (
 
 // spaceReport is the payload of the response to an empty query. Release 0.3 ignores it and sends none.
 type spaceReport struct {
-	freeBytes int64 // -1 if unknown.
+	freeBytes    int64 // -1 if unknown.
+	isNearlyFull bool
 }
 
-func (s *spaceReport) CodeFields(c *wire.Codec) { wire.Int(c, &s.freeBytes) }
+func (s *spaceReport) CodeFields(c *wire.Codec) {
+	if wire.Int(c, &s.freeBytes); c.Version() >= nearlyFullVersion {
+		wire.Bool(c, &s.isNearlyFull)
+	}
+}
 
 func (r *Replica) encodeSpaceReport() *buffer.Buffer {
-	return buffer.Wrap(wire.Append(nil, spaceReportVersion, &spaceReport{r.store.MeasureFreeBytes()}))
+	version := byte(firstReportVersion)
+	if r.options.Format.GetVersion() >= nearlyFullVersion {
+		version = nearlyFullVersion
+	}
+	return buffer.Wrap(wire.Append(nil, version, &spaceReport{r.store.MeasureFreeBytes(), r.store.IsNearlyFull()}))
 }
 
 // diskSpace is what is known about one disk. The zero value is an average disk.
 type diskSpace struct {
-	freeBytes atomic.Pointer[int64] // Nil if unknown.
-	ratio     atomic.Uint64         // The bits of freeBytes divided by the median, or 0.
+	freeBytes    atomic.Pointer[int64] // Nil if unknown.
+	ratio        atomic.Uint64         // The bits of freeBytes divided by the median, or 0.
+	isNearlyFull atomic.Bool           // Of a peer.
 }
 
 // recordReport ignores a payload that is no spaceReport.
 func (d *diskSpace) recordReport(payload []byte) {
 	var report spaceReport
-	if wire.Decode(payload, spaceReportVersion, &report) == nil {
+	if wire.Decode(payload, nearlyFullVersion, &report) == nil {
+		d.isNearlyFull.Store(report.isNearlyFull)
 		d.recordFreeBytes(report.freeBytes)
 	}
 }
@@ -99,4 +111,39 @@ func (s *targetSet) compareSpace() {
 func (t *target) declinesObject(ref object.Ref) bool {
 	ratio := t.state.space.getRatio()
 	return ratio < minNormalRatio && t.hashObject(ref) > ratio/(1-ratio)
+}
+
+func (t *target) isNearlyFull() bool {
+	if t.client == nil {
+		return t.replica.store.IsNearlyFull()
+	}
+	return t.state.space.isNearlyFull.Load()
+}
+
+// spareNearlyFullDisk returns selected, or a substitute if its disk is nearly full during a drain. If the eligible
+// servers cannot hold the load, the draining one keeps taking its share, and its drain waits. Writes would otherwise
+// fail once the others are full, which they become at the same time.
+func (s *targetSet) spareNearlyFullDisk(request selection, selected *target) *target {
+	if len(s.draining) == 0 {
+		return selected
+	}
+	if selected.sampleDistance(sampleInterval); !selected.isNearlyFull() {
+		return selected
+	}
+	request.excluded = slices.Clone(request.excluded)
+	for _, t := range s.ordered {
+		if t.isNearlyFull() {
+			request.excluded = append(request.excluded, t)
+			t.sampleDistance(sampleInterval) // It may get no put that would cause a sample.
+		}
+	}
+	maxDistance, _ := request.measureDistance(selected)
+	for _, t := range append([]*target{s.selectTarget(request)}, s.draining...) {
+		if t == nil || t.isSuspect() {
+			continue
+		} else if distance, isUseful := request.measureDistance(t); isUseful && distance <= maxDistance {
+			return t
+		}
+	}
+	return selected
 }

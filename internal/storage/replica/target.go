@@ -109,6 +109,7 @@ type targetSet struct {
 	// maxLevel is the highest that copies on the eligible servers can reach.
 	maxLevel redundancy.Level
 	copyset  []*target
+	draining []*target // Without the slow ones.
 
 	nextComparisonAt atomic.Int64 // See compareSpace.
 }
@@ -131,6 +132,9 @@ func (r *Replica) getTargets() *targetSet {
 			t.client = newPeerClient(r, server)
 		}
 		current.targets[t.ID], current.ordered = t, append(current.ordered, t)
+		if server.State == cluster.StateDraining {
+			current.draining = append(current.draining, t)
+		}
 	}
 	for _, old := range previous.ordered {
 		if t := current.targets[old.ID]; old.client != nil && (t == nil || t.client != old.client) {

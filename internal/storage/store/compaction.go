@@ -48,7 +48,7 @@ func (s *Store) runCompaction() {
 func (s *Store) listSparseFiles() map[fileID][]object.Ref {
 	s.mutex.Lock()
 	entriesByFile := map[fileID][]entry{}
-	if available, err := s.computeAvailableBytes(); err == nil && available+s.sumSpareBytes() < (available+s.status.DiskBytes)/compactionFreeDivisor {
+	if s.isFreeSpaceBelow(compactionFreeDivisor) {
 		for sequence, file := range s.files {
 			// DiscardForeignObjects would not find an object that has moved.
 			if file.isSealed && (sequence > s.recoveredSequence || s.maxRecoveredRevision > 0) {

@@ -15,6 +15,8 @@ const (
 	// minFileCount files fit on a disk of any size. Space is allocated and freed in whole files, so the
 	// open and the partly expired ones must be a small share of it.
 	minFileCount = 64
+	// repairReserveDivisor gives the share of the store that repair leaves to new objects.
+	repairReserveDivisor = 10
 )
 
 // computeReservedSpace returns the bytes of a filesystem that are left for the metadata database.
@@ -47,6 +49,19 @@ func (s *Store) MeasureFreeBytes() int64 {
 		return -1
 	}
 	return available + s.sumSpareBytes()
+}
+
+// IsNearlyFull reports whether new objects have taken half of the space that repair leaves to them.
+func (s *Store) IsNearlyFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isFreeSpaceBelow(2 * repairReserveDivisor)
+}
+
+// isFreeSpaceBelow compares with 1/divisor of the store's capacity. It requires s.mutex.
+func (s *Store) isFreeSpaceBelow(divisor int64) bool {
+	available, err := s.computeAvailableBytes()
+	return err == nil && available+s.sumSpareBytes() < (available+s.status.DiskBytes)/divisor
 }
 
 // computeAvailableBytes requires s.mutex.
@@ -99,7 +114,7 @@ func (s *Store) selectFileSize(request *putRequest) (int64, error) {
 	}
 	capacity, freeBytes := s.status.DiskBytes+available, available+s.sumSpareBytes()
 	if request.isRepair && !request.isMove {
-		freeBytes = max(0, freeBytes-capacity/10)
+		freeBytes = max(0, freeBytes-capacity/repairReserveDivisor)
 	}
 	minSize := computeMinFileSize(request.ref.Size)
 	if freeBytes < minSize {
