@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,8 +49,14 @@ func TestOnlyLateUploadsAreReportedAndShareOneCall(t *testing.T) {
 		for id, duration := range map[channel.ID]time.Duration{1: 400 * time.Millisecond, 2: 2200 * time.Millisecond, 3: 2200 * time.Millisecond} {
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()
-			service.watchUpload(ctx, id, timeline.Source{Broadcast: "live", Index: 1})
+			service.watchUpload(ctx, id, timeline.Source{Broadcast: "live", Index: 1}, new(watchedBody))
 		}
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		silent := &watchedBody{Reader: reader}
+		go func() { _, _ = io.ReadAll(silent) }()
+		synctest.Wait()
+		service.watchUpload(t.Context(), 4, timeline.Source{Broadcast: "silent", Index: 1}, silent)
 		time.Sleep(time.Minute)
 		require.Len(t, reports, 4)
 		require.ElementsMatch(t, []timeline.Report{

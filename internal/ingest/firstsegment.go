@@ -42,8 +42,9 @@ func (s *Service) checkTurn(r *http.Request, id channel.ID, u *upload) (timeline
 // completeStart sets the order and the rights of a first segment that has been validated and stored.
 func (u *upload) completeStart(r *http.Request) {
 	source := &u.source
-	// Without an epoch or a sign of its client, the request may be an abandoned one.
-	source.IsTakeover = source.IsTakeover && (u.startRevision != 0 || r.Context().Err() == nil || u.hadRecentData && hasRecentData(r))
+	// Without a sign of its client, the request may be an abandoned one. Recent data also arrives when a partition ends, so it
+	// counts only for a client like FFmpeg, which reads neither the timeline nor the answer.
+	source.IsTakeover = source.IsTakeover && (isClientConnected(r) || u.startRevision == 0 && u.hadRecentData && hasRecentData(r))
 	if u.startRevision != 0 {
 		source.Epoch = u.startRevision
 	} else if source.Epoch <= source.Object.Revision {

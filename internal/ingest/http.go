@@ -114,7 +114,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 		return err
 	}
 	session.isConfirmed.Store(options.IsTakeover && hasRecentData(r))
-	session.isConnected = func() bool { return r.Context().Err() == nil }
+	session.isConnected = func() bool { return isClientConnected(r) }
 	err = session.run(
 		func(writer media.SampleWriter) error {
 			socket.BatchBodyReads(r)
@@ -141,7 +141,11 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 // stop, and every complete frame has been passed on.
 func readTransportStream(reader io.Reader, writer media.SampleWriter) error {
 	demuxer := mpegts.NewDemuxer(writer)
-	if _, err := io.CopyBuffer(demuxer, reader, make([]byte, streamBufferSize)); err != nil {
+	if _, err := io.CopyBuffer(demuxer, bodyReader{reader}, make([]byte, streamBufferSize)); err != nil {
+		if failure, isReadError := errors.AsType[*bodyReadError](err); isReadError {
+			_ = demuxer.FlushCompleteFrames() // The failed read is the cause to report.
+			return failure.error
+		}
 		return err
 	}
 	if err := demuxer.Flush(); !errors.Is(err, mpegts.ErrTruncated) {

@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"context"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -23,13 +25,29 @@ type lateUploads struct {
 	broadcasts map[channel.ID]string
 }
 
-// watchUpload reports a received segment periodically, until ctx ends.
-func (s *Service) watchUpload(ctx context.Context, id channel.ID, source timeline.Source) {
+// watchedBody shows whether a request waits for its client.
+type watchedBody struct {
+	io.Reader
+	stepCount atomic.Uint32 // It is odd during a read.
+}
+
+func (b *watchedBody) Read(buffer []byte) (int, error) {
+	b.stepCount.Add(1)
+	defer b.stepCount.Add(1)
+	return b.Reader.Read(buffer)
+}
+
+// watchUpload reports a segment periodically until ctx ends, except while its client sends nothing.
+func (s *Service) watchUpload(ctx context.Context, id channel.ID, source timeline.Source, body *watchedBody) {
+	previousCount := body.stepCount.Load()
 	time.AfterFunc(lateUploadInterval, func() {
-		if ctx.Err() == nil {
-			s.reportLateUpload(id, &source)
-			s.watchUpload(ctx, id, source)
+		if ctx.Err() != nil {
+			return
 		}
+		if count := body.stepCount.Load(); count%2 == 0 || count != previousCount {
+			s.reportLateUpload(id, &source)
+		}
+		s.watchUpload(ctx, id, source, body)
 	})
 }
 

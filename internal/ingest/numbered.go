@@ -92,7 +92,9 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	defer cancel()
 	var receipt timeline.Receipt
 	err = s.receiveUpload(w, r, p.channel.ID, func(body spool.Body) (err error) {
-		s.watchUpload(ctx, p.channel.ID, u.source)
+		watched := &watchedBody{Reader: body.Reader}
+		body.Reader = watched
+		s.watchUpload(ctx, p.channel.ID, u.source, watched)
 		if u.isChunk() {
 			receipt, err = s.saveChunk(ctx, p, &u, body.Reader)
 			return err

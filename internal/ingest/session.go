@@ -102,10 +102,11 @@ type session struct {
 
 // openSession admits a stream and commits its session. The caller must accept the client after that, and call run.
 func (s *Service) openSession(ctx context.Context, p publisher, protocol string, isTakeover bool) (*session, error) {
-	deadline := time.Now().Add(handshakeTimeout / 2)
-	if !isTakeover {
-		defer s.openings.enterQueue(p.channel.ID, deadline)()
+	opening, err := s.openings.enterQueue(p.channel.ID, isTakeover, protocol == protocolMPEGTS)
+	if err != nil {
+		return nil, err
 	}
+	defer opening.leaveQueue()
 	if err := s.admitBroadcast(ctx, p, true, -1); err != nil {
 		return nil, err
 	}
@@ -115,8 +116,7 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 		queue:     make(chan queuedSegment, getQueueLength(protocol)), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
 	}
 	opened.logger = s.options.Logger.With("channel", p.channel.Name, "protocol", protocol, "broadcast", opened.broadcast)
-	err := opened.commitSession(ctx, deadline)
-	if err != nil {
+	if err := opened.commitSession(ctx, opening); err != nil {
 		return nil, err
 	}
 	options := segmenter.Options{OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious, GetTime: monotonic.Now}
@@ -145,21 +145,33 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 	return opened, nil
 }
 
-// commitSession waits until deadline while the channel has too many standbys, which may be short streams that are still being saved.
-func (s *session) commitSession(ctx context.Context, deadline time.Time) (err error) {
+// commitSession waits while the channel has too many standbys, which may be short streams that are still being saved.
+func (s *session) commitSession(ctx context.Context, opening *opening) (err error) {
 	options := &s.service.options
 	for {
 		s.epoch, err = options.Router.OpenSession(ctx, s.channel.ID, s.broadcast, s.channel.GetKeyID(), s.isTakeover, s.latencyMode)
 		if !errors.Is(err, timeline.ErrTooManyStandbys) {
 			break
-		} else if time.Now().After(deadline) || !monotonic.Sleep(ctx, timeline.ReportInterval) {
+		} else if s.protocol == protocolMPEGTS && s.isBehindEndingStreams(ctx) {
+			opening.recordProgress()
+		}
+		if time.Now().After(opening.getDeadline()) || !monotonic.Sleep(ctx, timeline.ReportInterval) {
 			return &statusError{http.StatusServiceUnavailable, err}
 		}
+	}
+	if err == nil {
+		opening.recordProgress()
 	}
 	if s.isCommitted = s.epoch != 0; !s.isCommitted {
 		s.epoch = options.GetRevision()
 	}
 	return err
+}
+
+// isBehindEndingStreams reports whether the channel's other streams are being saved, rather than live.
+func (s *session) isBehindEndingStreams(ctx context.Context) bool {
+	ruling, _ := s.service.sendReport(ctx, timeline.Report{Channel: s.channel.ID, Broadcast: s.broadcast})
+	return ruling.Verdict == timeline.VerdictWait && !s.service.isDraining()
 }
 
 func (s *Service) closeSession(closed *session) {
@@ -206,6 +218,9 @@ func (s *session) finishStream(err error, group *sync.WaitGroup) error {
 		err = cause
 	case err == nil:
 		err = s.retryUntilFinal(func() error { return s.service.options.Router.EndBroadcast(s.saveContext, s.channel.ID, s.broadcast) })
+		if errors.Is(err, timeline.ErrBroadcastClosed) && s.savedCount.Load() > 0 {
+			err = nil // A successor has begun after its last segment.
+		}
 	}
 	if err != nil {
 		s.service.metrics.countRefusal(s.protocol, getHTTPStatus(err))

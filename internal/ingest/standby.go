@@ -158,6 +158,11 @@ func (s *Service) sendReport(ctx context.Context, report timeline.Report) (timel
 	return rulings[0], nil
 }
 
+// isClientConnected also sees a close that follows unread data.
+func isClientConnected(r *http.Request) bool {
+	return r.Context().Err() == nil && !socket.HasPeerClosed(r)
+}
+
 // hasRecentData reports whether a request's client was sending a moment ago. That confirms a client that closes its
 // connection without waiting for the answer, as FFmpeg does. Call it before reading the body, which lets old data follow.
 func hasRecentData(r *http.Request) bool {

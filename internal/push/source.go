@@ -63,7 +63,11 @@ func (p *Publisher) endAfter(ctx context.Context, err error) error {
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
 		defer cancel()
 	}
-	return errors.Join(err, p.End(ctx))
+	endErr := p.End(ctx)
+	if refusal, isRefused := errors.AsType[*RefusedError](endErr); isRefused && strings.HasSuffix(refusal.Message, timeline.ErrBroadcastClosed.Error()) {
+		return err // A successor has begun after its last segment.
+	}
+	return errors.Join(err, endErr)
 }
 
 // pacedSource yields copies of a source's segments in real time, and without delay once ctx has ended.

@@ -187,7 +187,9 @@ func (s *server) buildShards() (err error) {
 	if err != nil {
 		return err
 	}
-	s.router = routing.NewRouter(s.shards, s.membership, s.peerClient, peer.NewStreamClient(s.credentials.NewDataClient()))
+	calls := peer.NewStreamClient(s.credentials.NewDataClient())
+	calls.ReplacesStalledStreams = true
+	s.router = routing.NewRouter(s.shards, s.membership, s.peerClient, calls)
 	s.dispatcher.SetJobOwner(s.router)
 	return nil
 }

@@ -124,7 +124,12 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 			hasRecord[state.id] = true // The channel's later requests stay behind this one.
 			return false
 		case r.source == nil:
-			records, r.err = state.log.ProposeClose(r.closedBroadcast)
+			if !r.channel.Disabled {
+				records = state.log.ProposeHandover(r.closedBroadcast, now)
+			}
+			if records == nil {
+				records, r.err = state.log.ProposeClose(r.closedBroadcast)
+			}
 		case r.source.Object.Revision < max(s.head.floor, r.channel.BanEndRevision):
 			r.err = timeline.ErrStaleObject
 		default:

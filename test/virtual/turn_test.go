@@ -163,3 +163,22 @@ func TestRecreatedChannelStartsAfterItsPredecessorHasEnded(t *testing.T) {
 		}
 	})
 }
+
+// The first files use up the channel's lead over real time, so the last ones wait for half a minute.
+func TestFilesBeyondTheStandbyLimitWaitInOrder(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey, answers := createChannel(c, "news"), make(chan string, 18)
+		for index := range cap(answers) {
+			c.tasks.Go(func() {
+				upload := sendBurst(c, c.Servers[0], "news", streamKey, 5)
+				upload.writer.Close()
+				answers <- fmt.Sprint(index, " ", <-upload.answer)
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		for index := range cap(answers) {
+			require.Regexp(t, fmt.Sprintf(`^%d 200 .*"segment_count":5\b`, index), <-answers)
+		}
+	})
+}

@@ -66,9 +66,10 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.removeStandby(record.session.Broadcast)
 	case KindRefuse:
 		c.refusedIndex = record.Sequence
+	case KindHandOver:
+		c.closeByPublisher()
 	case KindClose:
-		c.closeBroadcast()
-		c.endedBroadcasts = append(c.endedBroadcasts[max(0, len(c.endedBroadcasts)+1-maxEndedBroadcasts):], hashName(c.broadcast.name))
+		c.closeByPublisher()
 		fallthrough
 	case KindTimeout:
 		c.isEnded, c.isAnnounced, c.isClosing, c.activeAt = true, false, false, commit.ConfirmedAt

@@ -145,7 +145,7 @@ func (s *session) getLiveness(now time.Duration) liveness {
 func (c *Channel) getIncumbentLiveness(challenger *session, now time.Duration) liveness {
 	incumbent, hasRecentSegment := &c.sessions.incumbent, now < c.activeAt+segmentTimeout
 	switch {
-	case c.isEnded || incumbent.activity == ActivityClosed:
+	case c.isEnded || incumbent.activity == ActivityClosed || c.isHandedOver():
 		return absent
 	case incumbent.IsStream && (challenger.IsStream || !hasRecentSegment || incumbent.getLiveness(now) == draining):
 		return c.getStreamLiveness(now)
@@ -258,7 +258,7 @@ func (c *Channel) reportClaimant(report *Report, now time.Duration) Verdict {
 	if report.Epoch == 0 {
 		report.Epoch = c.GetNewestEpoch()
 	}
-	if report.Epoch < c.broadcast.epoch {
+	if report.Epoch < c.getPublishedEpoch() {
 		return VerdictClosed
 	}
 	claimant := &c.sessions.claimant
@@ -278,7 +278,7 @@ func (c *Channel) reportClaimant(report *Report, now time.Duration) Verdict {
 
 // isTakeover reports whether challenger may replace a live incumbent. It never replaces a later session.
 func (c *Channel) isTakeover(challenger *session) bool {
-	return challenger.claim.isTakeover && !challenger.hasLapsed && challenger.Epoch >= c.broadcast.epoch
+	return challenger.claim.isTakeover && !challenger.hasLapsed && challenger.Epoch >= c.getPublishedEpoch()
 }
 
 func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdict {

@@ -33,6 +33,10 @@ type SelectFunc func(outputs []media.Output, isStreamed bool) job.Selection
 func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs SelectFunc) (Receipt, []Record, error) {
 	isCurrent := source.Broadcast == c.broadcast.name
 	if err := c.checkSession(&source, now); err != nil {
+		// A server that has missed its receipt repeats the same object, perhaps after the broadcast was replaced.
+		if index := slices.IndexFunc(c.segments, source.isSavedAs); index >= 0 {
+			return Receipt{Sequence: c.segments[index].sequence}, nil, nil
+		}
 		return Receipt{}, nil, err
 	}
 	switch {
@@ -92,6 +96,10 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	return receipt, records, nil
 }
 
+func (s *Source) isSavedAs(saved *segment) bool {
+	return saved.Object == s.Object && saved.Broadcast == s.Broadcast && saved.Index == s.Index
+}
+
 // proposeRefusal lets the publisher skip index.
 func (c *Channel) proposeRefusal(index int64) []Record {
 	if index > c.refusedIndex && c.settings.Format.GetVersion() >= 5 {
@@ -149,7 +157,7 @@ func (c *Channel) checkSession(source *Source, now time.Duration) error {
 		return nil
 	case source.Index > 0:
 		return &IndexConflictError{Index: source.Index}
-	case !source.HasSession && source.Epoch == 0 && source.Object.Revision < c.broadcast.epoch:
+	case !source.HasSession && source.Epoch == 0 && source.Object.Revision < c.getPublishedEpoch():
 		// This upload began before the current broadcast did, so it must not replace that.
 		return fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
 	}
@@ -216,6 +224,7 @@ func (c *Channel) PrepareClose(name string) (isReady bool) {
 // ProposeClose ends the named broadcast for good. A retry has no effect, also after the next broadcast has begun.
 func (c *Channel) ProposeClose(name string) ([]Record, error) {
 	switch {
+	case name == c.broadcast.name && !c.isEnded: // Also after a handover, which no standby has used yet.
 	case slices.Contains(c.endedBroadcasts, hashName(name)):
 		return nil, nil
 	case name != c.broadcast.name:
@@ -235,6 +244,9 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	windowEnd := c.activeAt + c.settings.GetReconnectWindow()
 	if now >= windowEnd {
 		windowEnd = c.findDisconnectInstant() + c.settings.GetReconnectWindow()
+	}
+	if c.isHandedOver() && len(c.sessions.standbys) == 0 {
+		windowEnd = now // The standby has left.
 	}
 	if c.hasReached(max(windowEnd, min(c.sessions.findConnectedUntil(), windowEnd+maxFirstSegmentDelay)), now) {
 		if c.isSealing = c.open != nil; c.isSealing {
@@ -280,6 +292,16 @@ func hashName(name string) uint64 { return object.ComputeChecksum([]byte(name)) 
 func (c *Channel) isClosed(name string) bool {
 	return slices.Contains(c.closedBroadcasts, hashName(name))
 }
+
+// closeByPublisher is closeBroadcast for a clean end.
+func (c *Channel) closeByPublisher() {
+	if !c.isClosed(c.broadcast.name) {
+		c.endedBroadcasts = append(c.endedBroadcasts[max(0, len(c.endedBroadcasts)+1-maxEndedBroadcasts):], hashName(c.broadcast.name))
+	}
+	c.closeBroadcast()
+}
+
+func (c *Channel) isHandedOver() bool { return !c.isEnded && c.isClosed(c.broadcast.name) }
 
 func (c *Channel) closeBroadcast() {
 	if name := c.broadcast.name; name != "" && !c.isClosed(name) {

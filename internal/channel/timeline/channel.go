@@ -61,7 +61,7 @@ type Channel struct {
 	broadcast             broadcast
 	sessions              sessions
 	closedBroadcasts      []uint64 // Hashes of names, oldest first.
-	endedBroadcasts       []uint64 // The newest of those that KindClose has closed.
+	endedBroadcasts       []uint64 // The newest of those that their publishers have ended.
 	isEnded               bool
 	isAnnounced           bool // EventStarted was emitted, and EventEnded has not followed.
 	// nextDueSequence is the first segment whose entries are not listed, even if they are committed.
@@ -71,6 +71,8 @@ type Channel struct {
 	heldSequence int64
 	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
 	endedRevision int64
+	// replacedEpoch is the highest epoch of the earlier broadcasts. A standby can follow a later session.
+	replacedEpoch int64
 	// activeRevision committed the publisher's last segment or part. It is 0 after a snapshot of a version below 5.
 	activeRevision int64
 	// refusedIndex is the highest index since the last source that got ErrPrerollExpired, or 0. Those may be skipped.
@@ -178,6 +180,7 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 	if codec.Version() >= 5 {
 		wire.Int(codec, &c.activeRevision)
 		wire.Int(codec, &c.refusedIndex)
+		wire.Int(codec, &c.replacedEpoch)
 		wire.Slice(codec, &c.endedBroadcasts, func(hash *uint64, codec *wire.Codec) { wire.Fixed(codec, hash) })
 	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.GetLadder()) {

@@ -34,7 +34,8 @@ const (
 	KindPart        RecordKind = 15 // Opens the source segment at Sequence, or appends parts to it.
 	KindVariantPart RecordKind = 16 // Commits one part of the segment at Sequence in every rendition.
 
-	KindRefuse RecordKind = 17 // The index Sequence got ErrPrerollExpired, and may be skipped. From format version 5.
+	KindRefuse   RecordKind = 17 // The index Sequence got ErrPrerollExpired, and may be skipped. From format version 5.
+	KindHandOver RecordKind = 18 // The publisher has ended the broadcast, and a standby will continue. From format version 5.
 
 	KindRecording RecordKind = 24 // Its Payload is for package recording, and changes no playlist.
 )
@@ -112,7 +113,7 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 		r.session.codeFields(codec)
 	case KindOpenWindow:
 		codeJSON(codec, &r.ladder)
-	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindDropWindow, KindWithdraw, KindRefuse:
+	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindDropWindow, KindWithdraw, KindRefuse, KindHandOver:
 	default:
 		codec.Fail("record kind %d is unknown", r.Kind)
 	}

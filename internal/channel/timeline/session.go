@@ -15,7 +15,7 @@ import (
 //	standby    KindOpenSession is committed, and no segment. Only a stream stays here: it is accepted after
 //	           that commit. A publisher of numbered segments opens its session with its first segment.
 //	incumbent  Its first segment is committed, which closes the previous incumbent. There is at most one.
-//	closed     By KindClose, KindDropSession or the next incumbent. It never saves a segment again.
+//	closed     By KindClose, KindHandOver, KindDropSession or the next incumbent. It never saves a segment again.
 //
 // So nothing but committed media replaces a broadcast. arbitration.go decides when that may be proposed.
 
@@ -92,9 +92,12 @@ func (c *Channel) GetEpoch(broadcast string) int64 {
 	return 0
 }
 
-// GetNewestEpoch returns the highest epoch of an open session, or of the newest broadcast.
+// getPublishedEpoch returns the highest epoch that has saved a segment.
+func (c *Channel) getPublishedEpoch() int64 { return max(c.broadcast.epoch, c.replacedEpoch) }
+
+// GetNewestEpoch returns the highest epoch of an open session, or of a broadcast.
 func (c *Channel) GetNewestEpoch() int64 {
-	epoch := c.broadcast.epoch
+	epoch := c.getPublishedEpoch()
 	for _, standby := range c.sessions.standbys {
 		epoch = max(epoch, standby.Epoch)
 	}
@@ -151,6 +154,17 @@ func (c *Channel) newDropRecord(standby *session) Record {
 	return Record{Kind: KindDropSession, Channel: c.id, session: &Session{Broadcast: standby.Broadcast}}
 }
 
+// ProposeHandover replaces ProposeClose while a live standby is about to continue the playlists. It closes
+// the named broadcast, but the channel stays live. Otherwise it returns nil.
+func (c *Channel) ProposeHandover(name string, now time.Duration) []Record {
+	isReady := func(s session) bool { return s.claim.isValid(now) && s.getLiveness(now) == delivering }
+	if c.settings.Format.GetVersion() < 5 || c.isEnded || name != c.broadcast.name || c.isClosed(name) || !slices.ContainsFunc(c.sessions.standbys, isReady) {
+		return nil
+	}
+	c.hasRequestRecord, c.wakeAt = true, 0
+	return []Record{{Kind: KindHandOver, Channel: c.id}}
+}
+
 // proposeSessionDrops closes the standbys whose publishers have left.
 func (c *Channel) proposeSessionDrops(records []Record, now time.Duration) []Record {
 	for index := range c.sessions.standbys {
@@ -176,6 +190,7 @@ func (c *Channel) removeStandby(broadcast string) {
 func (c *Channel) applyIncumbent(source *Source) {
 	if source.Broadcast != c.broadcast.name {
 		c.closeBroadcast()
+		c.replacedEpoch = c.getPublishedEpoch()
 		c.broadcast.name, c.broadcast.epoch, c.sessions.incumbent = source.Broadcast, source.getEpoch(), session{}
 	}
 	if standby := c.findStandby(source.Broadcast); standby != nil {

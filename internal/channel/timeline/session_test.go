@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ type scenarioPublisher struct {
 	report      Report
 	isReporting bool
 	nextIndex   int64
+	lastSource  Source
 }
 
 type sessionScenario struct {
@@ -85,6 +87,8 @@ func (s *sessionScenario) runStep(words []string) (outcome string) {
 			names = append(names, standby.Broadcast)
 		}
 		return "[" + strings.Join(names, " ") + "]"
+	case "live":
+		return strconv.FormatBool(s.follower.IsLive())
 	case "announced":
 		return s.follower.GetAnnouncedBroadcast()
 	}
@@ -121,13 +125,21 @@ func (s *sessionScenario) runAction(p *scenarioPublisher, action string) (outcom
 	case action == "saves":
 		source := s.newSource(name, p.nextIndex)
 		source.Epoch, source.HasSession, source.IsTakeover = p.report.Epoch, p.report.HasSession, p.report.IsTakeover
+		p.lastSource = source
 		_, err := s.upload(source, 0)
 		if err == nil {
 			p.nextIndex++
 		}
 		return describeError(err)
+	case action == "repeats":
+		_, err := s.upload(p.lastSource, 0)
+		return describeError(err)
 	case action == "closes":
-		records, err := s.ProposeClose(name)
+		var err error
+		records := s.ProposeHandover(name, s.now)
+		if records == nil {
+			records, err = s.ProposeClose(name)
+		}
 		s.commit(records)
 		return describeError(err)
 	default:

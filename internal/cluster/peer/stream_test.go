@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,5 +111,38 @@ func TestSilentServerFailsItsCalls(t *testing.T) {
 		s.process.SetPaused(true)
 		require.ErrorContains(t, <-result, "no response for")
 		require.LessOrEqual(t, time.Since(start), streamTimeout+pingInterval)
+	})
+}
+
+// stallingConn drops what is written once isStalled is set.
+type stallingConn struct {
+	net.Conn
+	isStalled atomic.Bool
+}
+
+func (c *stallingConn) Write(data []byte) (int, error) {
+	if c.isStalled.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestOnlyAStalledConnectionIsReplacedEarly(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *testServer) {
+		conns := make(chan *stallingConn, 8)
+		s.StreamClient = NewStreamClient(NewCredentials("secret", nil).WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := s.process.DialContext(ctx, network, address)
+			stalling := &stallingConn{Conn: conn}
+			conns <- stalling
+			return stalling, err
+		}).NewDataClient())
+		s.ReplacesStalledStreams = true
+		result := s.startBlockingCall(t.Context())
+		time.Sleep(2 * streamTimeout)
+		require.Len(t, conns, 1, "a long call is no stall")
+		(<-conns).isStalled.Store(true)
+		start := time.Now()
+		require.ErrorContains(t, <-result, errStalled.Error())
+		require.Less(t, time.Since(start), time.Second)
 	})
 }

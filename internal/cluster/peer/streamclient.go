@@ -15,6 +15,9 @@ import (
 // StreamClient calls Procedures over one stream per URL, which it opens on demand.
 type StreamClient struct {
 	client *http.Client
+	// ReplacesStalledStreams fails a stream long before streamTimeout, if the server accepts a new connection while
+	// the old one answers no ping. Set it before the first call.
+	ReplacesStalledStreams bool
 
 	mutex   sync.Mutex // Acquired before clientStream.callsMutex.
 	streams map[string]*clientStream
@@ -73,6 +76,9 @@ func (c *StreamClient) getStream(url string) *clientStream {
 	go func() {
 		conn, _, err := websocket.Dial(s.ctx, url, &websocket.DialOptions{HTTPClient: c.client}) //nolint:bodyclose // Dial owns the body.
 		if err == nil {
+			if c.ReplacesStalledStreams {
+				go func() { s.fail(c.watchStall(s, url)) }()
+			}
 			err = s.run(s.ctx, conn, s.handleFrame)
 		}
 		s.fail(err)
@@ -85,6 +91,7 @@ type clientStream struct {
 	ctx         context.Context // Ends when the stream has failed.
 	fail        context.CancelCauseFunc
 	silentTicks atomic.Int32
+	frameCount  atomic.Uint64
 
 	callsMutex sync.Mutex
 	calls      map[uint64]chan<- frame
@@ -101,6 +108,7 @@ func (s *clientStream) takeCall(callID uint64) chan<- frame {
 
 func (s *clientStream) handleFrame(f frame) {
 	s.silentTicks.Store(0)
+	s.frameCount.Add(1)
 	if responses := s.takeCall(f.callID); responses != nil {
 		responses <- f
 	}

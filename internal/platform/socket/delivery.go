@@ -51,6 +51,13 @@ func MeasureSilence(r *http.Request) (silence time.Duration, isKnown bool) {
 	return 0, false
 }
 
+// HasPeerClosed reports whether the kernel has received the end of a request's connection, whether or not that has been read.
+func HasPeerClosed(r *http.Request) bool {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	info := readTCPInfo(conn)
+	return info != nil && info.State != unix.BPF_TCP_ESTABLISHED
+}
+
 // readTCPInfo returns nil for a connection that is closed or has no socket.
 func readTCPInfo(conn net.Conn) (info *unix.TCPInfo) {
 	switch conn := conn.(type) {
