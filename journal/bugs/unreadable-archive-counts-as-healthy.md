@@ -11,3 +11,5 @@
 **Cost.** One GET per second and server while a read fails.
 
 **Test.** `TestStatusReportsAnUnreadableArchive`, `TestStatusHasTheLatestPurgesError`, and `alerts_test.yaml`.
+
+The check was repeated with a copy of its script in which Prometheus sends the admin token, which `/metrics` now needs.
