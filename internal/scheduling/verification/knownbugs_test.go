@@ -1,0 +1,37 @@
+package verification
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+// The verdicts equal those on a right worker that another pool falsely accuses. See journal/bugs/only-worker-of-a-pool-stays.md.
+func TestOnlyWorkerOfAPoolIsRemovedAlthoughItDeniesItsFault(t *testing.T) {
+	knownbug.ExpectFailure(t, "wrong worker 1 is not removed", func(t *testing.T) {
+		p := newPool(0)
+		suspect := p.addPool("ci", 1)[0]
+		p.addPool("default", 3)
+		p.isWrong[suspect] = true
+		p.runFor(5 * time.Minute)
+		require.Contains(t, p.removedAt, suspect, "wrong worker %d is not removed", suspect)
+	})
+}
+
+// A worker chooses its name, and each name has a vote within its pool. See journal/votes-by-pool.md.
+func TestManyNamesOfOneTokenRemoveNoRightWorkerOfTheirPool(t *testing.T) {
+	knownbug.ExpectFailure(t, `right worker \d+ is removed`, func(t *testing.T) {
+		p := newPool(0)
+		right := p.addPool("ci", 5)
+		for _, id := range p.addPool("ci", 40) {
+			p.isWrong[id] = true
+		}
+		p.runFor(5 * time.Minute)
+		for _, id := range right {
+			require.NotContains(t, p.removedAt, id, "right worker %d is removed", id)
+		}
+	})
+}
