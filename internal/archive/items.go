@@ -169,7 +169,7 @@ func (s *Service) DeleteItem(ctx context.Context, idText string) error {
 	case item.Kind == catalog.KindRecording && item.State == catalog.StateWriting: // It ends first, so it takes no segment that follows the response.
 		err = s.options.Owners.CutRecording(ctx, item.Channel, id)
 	case item.Kind == catalog.KindEvidence && s.options.Format.GetVersion() >= recording.HistoryVersion:
-		now := s.readClock(ctx).latest
+		now := s.options.Clock.Read(ctx).Latest
 		err = s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) (isChanged bool) {
 			isChanged, item.IsDeletedByRequest, item.DeletedAt = !item.IsDeletedByRequest, true, cmp.Or(item.DeletedAt, now)
 			return isChanged

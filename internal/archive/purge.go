@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -28,36 +27,8 @@ const (
 	maxRecordingDuration = recording.MaxLength * media.MaxSegmentDuration
 )
 
-var getWallClock = peer.Method[struct{}, int64]("/peer/v1/archive/clock")
-
-// clockReading brackets the time, in Unix nanoseconds, even if one server's wall clock is wrong. An item is
-// stamped with latest and expires by earliest, so a wrong clock deletes nothing early.
-type clockReading struct {
-	earliest, latest int64
-	isConfirmed      bool // Another server has answered.
-}
-
-// readClock returns the lower and the upper median of this server's and its neighbors' clocks.
-func (s *Service) readClock(ctx context.Context) clockReading {
-	ctx, cancel := context.WithTimeout(ctx, timing.Report)
-	defer cancel()
-	view, _ := s.options.Membership.GetView()
-	neighbors := view.ListNeighbors()
-	times := make([]int64, len(neighbors))
-	var group sync.WaitGroup
-	for index, neighbor := range neighbors {
-		if neighbor.IsLive() {
-			group.Go(func() { times[index], _ = getWallClock.Call(ctx, s.options.PeerClient, neighbor.PeerURL, struct{}{}) })
-		}
-	}
-	group.Wait()
-	times = append(slices.DeleteFunc(times, func(t int64) bool { return t == 0 }), time.Now().UnixNano())
-	slices.Sort(times)
-	return clockReading{earliest: times[(len(times)-1)/2], latest: times[len(times)/2], isConfirmed: len(times) > 1}
-}
-
 func (s *Service) markDeleted(ctx context.Context, ids ...recording.ID) error {
-	now := s.readClock(ctx).latest
+	now := s.options.Clock.Read(ctx).Latest
 	return s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
 		isChanged := item.DeletedAt == 0
 		item.DeletedAt = now
@@ -71,7 +42,7 @@ func (s *Service) runPurges(ctx context.Context) {
 		view, _ := s.options.Membership.GetView()
 		var err error
 		if controller, _ := view.FindController(); controller.ID == view.Self {
-			err = s.purgeItems(ctx, s.readClock(ctx))
+			err = s.purgeItems(ctx, s.options.Clock.Read(ctx))
 		}
 		if s.storage.recordPurge(err); err != nil && ctx.Err() == nil {
 			s.options.Logger.Warn("purging the archive failed; retrying later", "error", err)
@@ -79,18 +50,18 @@ func (s *Service) runPurges(ctx context.Context) {
 	})
 }
 
-func (s *Service) purgeItems(ctx context.Context, now clockReading) error {
+func (s *Service) purgeItems(ctx context.Context, now wallclock.Reading) error {
 	// A restore writes the state before its items, so they are read in the opposite order.
 	items := s.catalog.ListAll()
 	var state catalog.PurgeState
 	var policyErr error
-	if now.isConfirmed {
+	if now.IsConfirmed {
 		state, policyErr = s.updatePurgeState(ctx, items, now)
 	}
 	isDue := func(item *catalog.Item) bool {
 		// Only evidence can do without an archive. Otherwise a purge would drop the item and leave its files.
-		return now.isConfirmed && policyErr == nil && (s.options.Bucket != nil || item.Kind == catalog.KindEvidence) &&
-			!isHeld(item, state, now.earliest) && s.isDue(item, state.Retention, now.earliest)
+		return now.IsConfirmed && policyErr == nil && (s.options.Bucket != nil || item.Kind == catalog.KindEvidence) &&
+			!isHeld(item, state, now.Earliest) && s.isDue(item, state.Retention, now.Earliest)
 	}
 	isDeleted := map[channel.ID]bool{}
 	var orphans, due []recording.ID

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -46,7 +47,7 @@ func (s *Service) collectRetention(ctx context.Context) time.Duration {
 }
 
 // updatePurgeState follows the servers' retention.
-func (s *Service) updatePurgeState(ctx context.Context, items []*catalog.Item, now clockReading) (catalog.PurgeState, error) {
+func (s *Service) updatePurgeState(ctx context.Context, items []*catalog.Item, now wallclock.Reading) (catalog.PurgeState, error) {
 	retention := s.collectRetention(ctx)
 	return s.catalog.EditPurgeState(ctx, func(state *catalog.PurgeState) {
 		updateRetention(state, retention, now)
@@ -57,11 +58,11 @@ func (s *Service) updatePurgeState(ctx context.Context, items []*catalog.Item, n
 }
 
 // updateRetention applies a longer retention at once, and a shorter one after PurgeDelay.
-func updateRetention(state *catalog.PurgeState, retention time.Duration, now clockReading) {
+func updateRetention(state *catalog.PurgeState, retention time.Duration, now wallclock.Reading) {
 	switch {
 	case isShorter(retention, state.Retention) && isShorter(retention, state.NextRetention):
-		state.NextRetention, state.ShortenedAt = retention, now.latest
-	case isShorter(retention, state.Retention) && time.Duration(now.earliest-state.ShortenedAt) < PurgeDelay:
+		state.NextRetention, state.ShortenedAt = retention, now.Latest
+	case isShorter(retention, state.Retention) && time.Duration(now.Earliest-state.ShortenedAt) < PurgeDelay:
 		state.NextRetention = retention
 	default:
 		state.Retention, state.NextRetention, state.ShortenedAt = retention, 0, 0
@@ -75,7 +76,7 @@ func isHeld(item *catalog.Item, state catalog.PurgeState, now int64) bool {
 
 // ConfirmReplacement records that the clusters whose backups were restored no longer use their files.
 func (s *Service) ConfirmReplacement(ctx context.Context) error {
-	now := s.readClock(ctx).latest
+	now := s.options.Clock.Read(ctx).Latest
 	_, err := s.catalog.EditPurgeState(ctx, func(state *catalog.PurgeState) {
 		if state.AwaitsReplacement {
 			state.AwaitsReplacement, state.ReplacedAt = false, now

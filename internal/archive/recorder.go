@@ -198,7 +198,7 @@ func (r *recorder) submitLostSequence(state *recording.Recording) (isSubmitted b
 func (r *recorder) createItem() (err error) {
 	if r.catalog.FindItem(r.item.ID) == nil {
 		item := r.item
-		item.WrittenAt = r.readClock(r.ctx).latest
+		item.WrittenAt = r.options.Clock.Read(r.ctx).Latest
 		err = r.catalog.CreateItem(r.ctx, item)
 	}
 	r.isCreated = err == nil
@@ -253,7 +253,7 @@ func (r *recorder) markReady(state recording.Recording) (err error) {
 			return err
 		}
 	}
-	now := r.readClock(r.ctx).latest
+	now := r.options.Clock.Read(r.ctx).Latest
 	err = r.catalog.EditItems(r.ctx, catalog.NewItemEdit(func(item *catalog.Item) bool {
 		if item.State != catalog.StateWriting {
 			return false

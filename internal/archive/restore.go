@@ -242,7 +242,7 @@ func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
 	} else if err := s.holdInheritedItems(ctx); err != nil {
 		return err
 	}
-	now := s.readClock(ctx).latest
+	now := s.options.Clock.Read(ctx).Latest
 	return s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
 		ref := saved[id]
 		if !isAffected(current, ref) {

@@ -75,7 +75,7 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 	defer s.clipBytes.Release(min(size, s.options.MaxClipBytes))
 
 	item.Order, item.Window, item.FirstSequence, item.Date = s.options.GetRevision(), selected.origin.item.Window, selected.FirstSequence, selected.Date
-	item.WrittenAt = s.readClock(ctx).latest
+	item.WrittenAt = s.options.Clock.Read(ctx).Latest
 	if err := s.catalog.CreateItem(ctx, *item); err != nil {
 		return err
 	} else if err := validate(); err != nil {

@@ -25,6 +25,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -86,6 +87,7 @@ type Options struct {
 
 	Store       kv.Store
 	Membership  cluster.Membership
+	Clock       *wallclock.Clock
 	Shards      Shards
 	Owners      Owners
 	Live        LiveStore
@@ -138,7 +140,6 @@ func (s *Service) RegisterPeerRoutes(router httpapi.Router) {
 	s.options.Spool.RegisterPeerRoutes(router)
 	getRetention.Handle(router, func(context.Context, struct{}) (time.Duration, error) { return s.options.GetRetention(), nil })
 	getPageCopy.Handle(router, s.servePageCopy)
-	getWallClock.Handle(router, func(context.Context, struct{}) (int64, error) { return time.Now().UnixNano(), nil })
 }
 
 // Run does the background work until ctx ends.

@@ -22,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 )
 
@@ -60,7 +61,7 @@ func newFixture(t testing.TB) *fixture {
 	f.view = cluster.View{Self: 9, HasQuorum: true, Servers: []cluster.Server{{ID: 9, PeerURL: self.URL, State: cluster.StateServing}}}
 	for index := range f.clockOffsets {
 		neighbor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != string(getWallClock) {
+			if r.URL.Path != "/peer/v1/archive/clock" {
 				http.NotFound(w, r)
 				return
 			}
@@ -79,7 +80,7 @@ func newFixture(t testing.TB) *fixture {
 	spooled.RegisterPeerRoutes(routes)
 	f.Service, err = New(Options{
 		Bucket: directory, Spool: spooled, GetRetention: func() time.Duration { return f.retention }, MaxUploadBytes: 1, MaxClipBytes: 1,
-		Store: kvtest.NewStore().NewClient(), Membership: f, Registry: f, PeerClient: http.DefaultClient, Logger: logger,
+		Store: kvtest.NewStore().NewClient(), Membership: f, Clock: &wallclock.Clock{Membership: f, PeerClient: http.DefaultClient}, Registry: f, PeerClient: http.DefaultClient, Logger: logger,
 	})
 	require.NoError(t, err)
 	go f.catalog.Run(t.Context())
@@ -99,10 +100,10 @@ func (f *fixture) runPurge(offsets ...time.Duration) (ids []recording.ID) {
 	}
 	// A reading without both neighbors, on a busy machine, only postpones the purge.
 	for isComplete := false; !isComplete; {
-		before := f.readClock(f.t.Context())
+		before := f.options.Clock.Read(f.t.Context())
 		require.NoError(f.t, f.catalog.Confirm(f.t.Context()))
 		require.NoError(f.t, f.purgeItems(f.t.Context(), before))
-		isComplete = before.isConfirmed && before.earliest == before.latest
+		isComplete = before.IsConfirmed && before.Earliest == before.Latest
 	}
 	require.NoError(f.t, f.catalog.Confirm(f.t.Context()))
 	directories, err := os.ReadDir(filepath.Join(f.directory, "news"))

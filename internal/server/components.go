@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
 	"github.com/pocket-arena/sparecast/internal/delivery/thumbnail"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -88,10 +89,11 @@ func (s *server) buildMetadata() (err error) {
 		return err
 	}
 	s.addresses.Store = s.metadata
+	s.clock = &wallclock.Clock{Membership: s.membership, PeerClient: s.peerClient, ReadLocal: s.environment.ReadWallClock}
 	var seedTrust registry.SeedTrust
 	s.revocations, seedTrust = s.loadRevocations()
 	s.registry, err = registry.New(registry.Options{
-		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
+		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret, GetTime: s.clock.GetTime,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
 		DefaultLadder: s.config.Ladder, IsStoreFull: s.metadata.IsFull, HasArchive: s.config.Archive.URL != "", Format: &s.format,
 		ValidateSettings: func(update registry.Settings) error {
@@ -217,7 +219,7 @@ func (s *server) buildHandlers() (err error) {
 	if err != nil {
 		return err
 	}
-	s.usage = usage.New(usage.Options{ServerName: s.config.Name, TakeUsage: s.dispatcher.TakeUsage, Store: s.metadata, Logger: s.logger, Registerer: s.metrics})
+	s.usage = usage.New(usage.Options{ServerName: s.config.Name, TakeUsage: s.dispatcher.TakeUsage, GetTime: s.clock.GetTime, Store: s.metadata, Logger: s.logger, Registerer: s.metrics})
 	s.reporter = webhook.NewReporter(webhook.ReporterOptions{
 		IsEnabled:      func() bool { return s.hasWebhook() && s.format.GetVersion() >= 4 }, // A controller of release 0.3 supersedes no event.
 		ListPublishers: s.shards.ListPublishers, IsLive: s.registry.IsLive, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,

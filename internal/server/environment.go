@@ -30,6 +30,7 @@ type Environment struct {
 	Machine        Machine
 	BootID         uint64           // See cluster.Server.
 	ReloadSignals  <-chan os.Signal // Optional; receives SIGHUP.
+	ReadWallClock  func() time.Time // Optional; replaces time.Now in package wallclock.
 	Reloader       *Reloader        // Optional.
 }
 

@@ -27,6 +27,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.dialer.RegisterPeerRoutes(mux)
 	s.replica.RegisterPeerRoutes(mux)
 	s.archive.RegisterPeerRoutes(mux)
+	s.clock.RegisterPeerRoutes(mux)
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
 	s.dispatcher.RegisterPeerRoutes(mux)

@@ -23,6 +23,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
 	"github.com/pocket-arena/sparecast/internal/delivery/thumbnail"
 	"github.com/pocket-arena/sparecast/internal/ingest"
@@ -61,6 +62,7 @@ type server struct {
 	health     *health.Monitor
 	membership *membership.Tracker
 	addresses  membership.Addresses
+	clock      *wallclock.Clock
 	registry   *registry.Registry
 	replica    *replica.Replica
 	dispatcher *dispatch.Dispatcher
@@ -205,6 +207,8 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.membership.WaitUntilRegistered(ctx); err != nil {
 		return fmt.Errorf("register the server: %w", err)
 	}
+	s.clock.Update(ctx)
+	s.runTask(s.clock.Run)
 	s.copyClockHistory(ctx)
 	s.runTask(s.repairClockHistory)
 	s.runTask(s.dialer.Run)

@@ -103,6 +103,8 @@ func (s *privateSite) FindChannel(_ context.Context, name string) (channel.Chann
 	return channel.Channel{ID: 9, Name: "lobby"}, nil
 }
 
+func (s *privateSite) GetTime() time.Time { return time.Now() }
+
 func (s *privateSite) FindSigningKey(_ context.Context, id string) (*ecdsa.PublicKey, error) {
 	if _, isRevoked := s.revokedKeys.Load(id); isRevoked {
 		return nil, nil

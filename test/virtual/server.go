@@ -30,6 +30,8 @@ type Server struct {
 	Process   *nettest.Process
 	Disk      *vfstest.Disk // Start mounts it.
 	SpoolDisk *vfstest.Disk
+	// ClockError is added to the wall clock by which tokens, usage and recordings are dated, in nanoseconds.
+	ClockError atomic.Int64
 
 	// Metadata injects faults into the calls and watches of the latest process.
 	Metadata *kvtest.Client
@@ -56,6 +58,7 @@ func (s *Server) Start() {
 			return s.cluster.group.connect(options, metadata, process, s.getSyncLatency), nil
 		},
 		CountSentBytes: s.Host.CountSentBytes, Machine: idleMachine{},
+		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(s.ClockError.Load())) },
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped, configuration := make(chan struct{}), s.Config

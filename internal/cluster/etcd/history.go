@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	recoveryPrefix    = "recoveries/"     // Followed by a random ID. The key's revision is the first of that recovery.
+	recoveryPrefix    = "recoveries/"        // Followed by a random ID. The key's revision is the first of that recovery.
 	latestRecoveryKey = kv.LatestRecoveryKey // Holds the newest of those keys.
 )
 

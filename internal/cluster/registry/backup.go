@@ -43,7 +43,7 @@ type Backup struct {
 func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
 		backup := Backup{
-			Version: BackupVersion, CreatedAt: time.Now().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
+			Version: BackupVersion, CreatedAt: r.GetTime().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
 			Pools: r.GetPools(), Tokens: r.mirror.exportTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
 			Ladders: r.mirror.ladders.listValues(),
 		}

@@ -24,7 +24,7 @@ func (r *Registry) ConfirmCaller(ctx context.Context) error {
 
 // draftRequest adds the writes of request to the draft, unless its caller may no longer make them.
 func (d *draft) draftRequest(request *writeRequest) error {
-	if caller := getCaller(request.ctx); caller != "" && !d.tokens.getDrafted(d, caller).isValidFor(RoleAdmin) {
+	if caller := getCaller(request.ctx); caller != "" && !d.isValidFor(d.tokens.getDrafted(d, caller), RoleAdmin) {
 		return ErrInvalidToken
 	}
 	request.mutate(d)

@@ -154,7 +154,7 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string, precondition 
 		}
 		stamp := d.createStamp(record.versionStamp, precondition.RequestID)
 		settings := ChannelSettings{Name: name, Disabled: record.Disabled} // For IsDeletedDuringBan.
-		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: settings, DeletedAt: time.Now().UTC(), versionStamp: stamp})
+		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: settings, DeletedAt: d.getTime().UTC(), versionStamp: stamp})
 		return stamp.Version, nil
 	})
 }
@@ -165,7 +165,7 @@ func describeChannel(name string) string { return fmt.Sprintf("channel %q", name
 func (r *Registry) deleteExpiredTombstones(ctx context.Context) {
 	var expired []*channelRecord
 	for record := range r.mirror.channels.iterate() {
-		if !record.exists() && time.Since(record.DeletedAt) > tombstoneLifetime {
+		if !record.exists() && r.GetTime().Sub(record.DeletedAt) > tombstoneLifetime {
 			expired = append(expired, record)
 		}
 	}

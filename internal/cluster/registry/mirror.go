@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 )
@@ -84,6 +85,8 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 // mirror is the local copy of settingsPrefix. Single records can be read at any time; a reader that
 // needs the state of one revision holds mutex.
 type mirror struct {
+	getTime func() time.Time
+
 	channels     table[channelRecord]
 	channelsByID sync.Map             // Without tombstones.
 	marks        table[channelMarks]  // By channel name.
@@ -110,7 +113,7 @@ type mirror struct {
 }
 
 func newMirror(logger *slog.Logger) *mirror {
-	m := &mirror{logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
+	m := &mirror{getTime: time.Now, logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
 	m.marks.prefix, m.policies.prefix = settingsPrefix+"marks/", settingsPrefix+"policies/"
 	m.channels.complete = func(record *channelRecord) {

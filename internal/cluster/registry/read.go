@@ -68,7 +68,7 @@ func readAfterBarrier[T any](ctx context.Context, r *Registry, read func() (T, e
 	}
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
-	if caller := getCaller(ctx); caller != "" && !r.mirror.tokens.get(caller).isValidFor(RoleAdmin) {
+	if caller := getCaller(ctx); caller != "" && !r.mirror.isValidFor(r.mirror.tokens.get(caller), RoleAdmin) {
 		return result, ErrInvalidToken
 	}
 	return read()

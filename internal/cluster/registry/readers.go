@@ -1,12 +1,10 @@
 package registry
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 )
@@ -59,7 +57,7 @@ func (m *mirror) hasOutlivedChannel(record *token) bool {
 func (r *Registry) AuthenticateReader(ctx context.Context, secret string) (Token, error) {
 	hash := hashSecret(secret)
 	return readCurrent(ctx, r, func() (Token, error) {
-		if record := r.mirror.tokens.get(hash); record.isValidFor(RoleRead) && !r.mirror.hasOutlivedChannel(record) {
+		if record := r.mirror.tokens.get(hash); r.mirror.isValidFor(record, RoleRead) && !r.mirror.hasOutlivedChannel(record) {
 			return record.Token, nil
 		}
 		return Token{}, ErrInvalidToken
@@ -68,7 +66,7 @@ func (r *Registry) AuthenticateReader(ctx context.Context, secret string) (Token
 
 // IsReadToken reports, from memory, whether secret is a valid token with RoleRead.
 func (r *Registry) IsReadToken(secret string) bool {
-	return r.mirror.tokens.get(hashSecret(secret)).isValidFor(RoleRead)
+	return r.mirror.isValidFor(r.mirror.tokens.get(hashSecret(secret)), RoleRead)
 }
 
 // exportTokens returns the tokens of a backup, which has no channel IDs. So it omits those of deleted channels.
@@ -97,7 +95,7 @@ func (s *restoration) rebindScope(record *token) bool {
 func (r *Registry) deleteObsoleteReadTokens(ctx context.Context) {
 	var hashes []string
 	for record := range r.mirror.tokens.iterate() {
-		if record.Role == RoleRead && time.Since(cmp.Or(record.ExpiresAt, time.Now())) > tombstoneLifetime {
+		if record.Role == RoleRead && !record.ExpiresAt.IsZero() && r.GetTime().Sub(record.ExpiresAt) > tombstoneLifetime {
 			hashes = append(hashes, record.Hash)
 		}
 	}

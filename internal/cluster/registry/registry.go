@@ -45,6 +45,8 @@ var (
 
 // Options configures a Registry.
 type Options struct {
+	// GetTime, if set, replaces time.Now for the expiry of tokens and tombstones.
+	GetTime    func() time.Time
 	ServerName string // Unique in the cluster.
 	Store      kv.Store
 	Logger     *slog.Logger
@@ -105,9 +107,15 @@ func New(options Options) (*Registry, error) {
 		loaded:     make(chan struct{}),
 		hasBarrier: make(chan struct{}, 1),
 	}
+	if options.GetTime != nil {
+		r.mirror.getTime = options.GetTime
+	}
 	r.confirmed.Store(&confirmation{replaced: make(chan struct{})})
 	return r, nil
 }
+
+// GetTime returns the time by which tokens and tombstones expire.
+func (r *Registry) GetTime() time.Time { return r.mirror.getTime() }
 
 // Run maintains the mirror and commits writes until ctx ends.
 func (r *Registry) Run(ctx context.Context) {

@@ -128,7 +128,7 @@ type restorePlan struct {
 // has expired. A cluster is no older than its tokens. A list of channels to import has the zero instant.
 func (m *mirror) mayLackTombstonesSince(instant time.Time) bool {
 	tokens := m.listTokens()
-	return !instant.IsZero() && time.Since(instant) > tombstoneLifetime && len(tokens) > 0 && time.Since(tokens[0].CreatedAt) > tombstoneLifetime
+	return !instant.IsZero() && m.getTime().Sub(instant) > tombstoneLifetime && len(tokens) > 0 && m.getTime().Sub(tokens[0].CreatedAt) > tombstoneLifetime
 }
 
 // getInterimKeyHash matches no stream key. A channel has it from the loss of its key to another until its own restoration.

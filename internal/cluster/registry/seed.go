@@ -85,7 +85,7 @@ func (s Seed) listTokens() (records []token) {
 // isSeeded reports whether an admin token is valid. The last one that never expires cannot be revoked.
 func (m *mirror) isSeeded() bool {
 	for record := range m.adminTokens.iterate() {
-		if record.isValidFor(RoleAdmin) {
+		if m.isValidFor(record, RoleAdmin) {
 			return true
 		}
 	}

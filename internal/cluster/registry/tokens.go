@@ -43,12 +43,16 @@ type token struct {
 	ChannelID channel.ID `json:"channel_id,omitempty"` // Not in a backup.
 }
 
-// IsValid reports whether the token is neither revoked nor expired.
-func (t Token) IsValid() bool {
-	return t.RevokedAt.IsZero() && (t.ExpiresAt.IsZero() || time.Now().Before(t.ExpiresAt))
+// IsValid reports whether the token is neither revoked nor, by this machine's clock, expired.
+func (t Token) IsValid() bool { return t.isValidAt(time.Now()) }
+
+func (t Token) isValidAt(now time.Time) bool {
+	return t.RevokedAt.IsZero() && (t.ExpiresAt.IsZero() || now.Before(t.ExpiresAt))
 }
 
-func (t *token) isValidFor(role string) bool { return t != nil && t.Role == role && t.IsValid() }
+func (m *mirror) isValidFor(t *token, role string) bool {
+	return t != nil && t.Role == role && t.isValidAt(m.getTime())
+}
 
 func validateDescription(text string) error {
 	if len(text) > maxDescriptionLength {
@@ -188,11 +192,11 @@ func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool 
 		switch {
 		case record == nil && role == RoleJoin && !r.mirror.isSeeded():
 			return "", errNotSeeded
-		case !record.isValidFor(role) && role == RoleAdmin && !r.mirror.isSeeded():
+		case !r.mirror.isValidFor(record, role) && role == RoleAdmin && !r.mirror.isSeeded():
 			return "", fmt.Errorf("%w: %w", ErrInvalidToken, errNotSeeded)
 		case record == nil && role == RoleJoin:
 			return "", ErrUnknownToken
-		case !record.isValidFor(role):
+		case !r.mirror.isValidFor(record, role):
 			return "", ErrInvalidToken
 		case role == RoleJoin && !r.IsPoolEnabled(record.Pool):
 			return "", fmt.Errorf("%w: %s", ErrPoolDisabled, record.Pool)

@@ -41,7 +41,7 @@ func (o *Origin) serveCacheScope(w http.ResponseWriter, r *http.Request) {
 			header[scopeHeader], header[anonymousHeader], header["Cache-Control"] = []string{scope}, []string{"1"}, []string{anonymousScopeRule}
 		default:
 			header[scopeHeader], header["Cache-Control"] = []string{scope}, []string{"no-store"}
-			if seconds := min(maxScopeAge, time.Until(expiry)-time.Second) / time.Second; seconds > 0 {
+			if seconds := min(maxScopeAge, expiry.Sub(o.options.Registry.GetTime())-time.Second) / time.Second; seconds > 0 {
 				header.Set("Cache-Control", fmt.Sprintf("max-age=%d", seconds))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,6 +44,8 @@ func (b *backend) FindChannel(_ context.Context, name string) (channel.Channel, 
 	}
 	return channel.Channel{ID: id, Name: name, BanEndRevision: b.banEndRevision}, nil
 }
+
+func (b *backend) GetTime() time.Time { return time.Now() }
 
 func (b *backend) FindSigningKey(context.Context, string) (*ecdsa.PublicKey, error) { return nil, nil }
 

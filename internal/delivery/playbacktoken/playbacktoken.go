@@ -46,6 +46,8 @@ func Sign(keyID string, key *ecdsa.PrivateKey, target channel.Channel, expiry ti
 type Keys interface {
 	// FindSigningKey returns nil for a key that is unknown or revoked. An ID never names two keys.
 	FindSigningKey(ctx context.Context, id string) (*ecdsa.PublicKey, error)
+	// GetTime returns the time by which tokens expire.
+	GetTime() time.Time
 }
 
 // signedToken is a token whose signature is correct.
@@ -67,7 +69,7 @@ type Verifier struct {
 // NewVerifier returns a verifier for tokens that keys have signed.
 func NewVerifier(keys Keys) *Verifier {
 	return &Verifier{
-		keys: keys, seed: maphash.MakeSeed(), validator: jwt.NewValidator(jwt.WithExpirationRequired()),
+		keys: keys, seed: maphash.MakeSeed(), validator: jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithTimeFunc(keys.GetTime)),
 		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation()),
 	}
 }

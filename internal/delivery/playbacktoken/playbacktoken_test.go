@@ -24,6 +24,8 @@ type keySet struct {
 	err  error
 }
 
+func (k *keySet) GetTime() time.Time { return time.Now() }
+
 func (k *keySet) FindSigningKey(_ context.Context, id string) (*ecdsa.PublicKey, error) {
 	return k.keys[id], k.err
 }

@@ -97,7 +97,7 @@ func (h *Handler) createToken(r *http.Request) (int, any, error) {
 		if err != nil || lifetime <= 0 {
 			return 0, nil, fmt.Errorf("%w: expires_in is %.80q, expected a positive duration such as 720h", registry.ErrInvalidArgument, request.ExpiresIn)
 		}
-		properties.ExpiresAt = time.Now().UTC().Add(lifetime)
+		properties.ExpiresAt = h.registry.GetTime().UTC().Add(lifetime)
 	}
 	token, secret, err := h.registry.CreateToken(r.Context(), properties)
 	if err == nil {

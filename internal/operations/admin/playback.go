@@ -69,7 +69,7 @@ func (h *Handler) createPlaybackToken(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	expiry := time.Now().UTC().Add(lifetime).Round(time.Second)
+	expiry := h.registry.GetTime().UTC().Add(lifetime).Round(time.Second)
 	token, err := playbacktoken.Sign(keyID, key, found.Channel, expiry)
 	return http.StatusCreated, PlaybackToken{
 		Token: token, KeyID: keyID, ExpiresAt: expiry,

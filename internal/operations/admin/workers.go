@@ -99,7 +99,7 @@ func parseInstant(values url.Values, name string, defaultInstant time.Time) (tim
 func (h *Handler) getPoolUsage(r *http.Request) (int, any, error) {
 	values := r.URL.Query()
 	from, fromErr := parseInstant(values, "from", time.Unix(0, 0).UTC())
-	to, toErr := parseInstant(values, "to", time.Now().UTC().Truncate(time.Second))
+	to, toErr := parseInstant(values, "to", h.registry.GetTime().UTC().Truncate(time.Second))
 	if err := cmp.Or(rejectUnknownParameters(values, "from", "to"), fromErr, toErr); err != nil {
 		return 0, nil, err
 	} else if to.Before(from) && values.Has("to") {

@@ -86,7 +86,7 @@ func (l *Ledger) readSource(ctx context.Context) (string, error) {
 
 // CreateBackup returns the stored usage of pools.
 func (l *Ledger) CreateBackup(ctx context.Context, pools []string) (days []Day, _ error) {
-	ownSource, now := "", time.Now()
+	ownSource, now := "", l.options.GetTime()
 	for _, pool := range pools {
 		entries, _, err := l.options.Store.List(ctx, keyPrefix+pool+"/")
 		if err == nil && len(entries) > 0 && ownSource == "" {

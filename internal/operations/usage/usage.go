@@ -44,6 +44,7 @@ type Options struct {
 	ServerName string
 	// TakeUsage returns the usage by pool since its previous call.
 	TakeUsage  func() map[string]lending.CoreSeconds
+	GetTime    func() time.Time
 	Store      kv.Store
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -82,7 +83,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	var flushes sync.WaitGroup
 	defer flushes.Wait()
 	monotonic.RepeatAligned(ctx, func() time.Duration { return Interval }, func() {
-		l.collectUsage(time.Now().Round(Interval))
+		l.collectUsage(l.options.GetTime().Round(Interval))
 		flushes.Go(func() {
 			flushCtx, cancel := context.WithTimeout(ctx, Interval)
 			defer cancel()
@@ -93,7 +94,7 @@ func (l *Ledger) Run(ctx context.Context) {
 
 // Flush records what remains before a stop.
 func (l *Ledger) Flush(ctx context.Context) {
-	l.collectUsage(time.Now().Truncate(Interval).Add(Interval))
+	l.collectUsage(l.options.GetTime().Truncate(Interval).Add(Interval))
 	l.flushPools(ctx, 1<<20)
 }
 
@@ -160,7 +161,7 @@ func formatDayKey(pool string, instant time.Time) string {
 // storeBatch also moves the server's old spans to the days' records, each minute.
 func (l *Ledger) storeBatch(ctx context.Context, pool string, batch record) error {
 	var transaction kv.Transaction
-	key, now := keyPrefix+pool+"/servers/"+l.options.ServerName, time.Now()
+	key, now := keyPrefix+pool+"/servers/"+l.options.ServerName, l.options.GetTime()
 	stored, err := l.readRecord(ctx, &transaction, key)
 	if err != nil || stored.BatchID == batch.BatchID {
 		return err

@@ -17,7 +17,7 @@ import (
 
 // startLedger lends one core to each pool, and uses half of it.
 func startLedger(t *testing.T, name string, client *kvtest.Client, pools ...string) (ledger *Ledger, stop func()) {
-	ledger = New(Options{ServerName: name, Store: client, Logger: slog.New(slog.DiscardHandler), TakeUsage: func() map[string]lending.CoreSeconds {
+	ledger = New(Options{ServerName: name, Store: client, GetTime: time.Now, Logger: slog.New(slog.DiscardHandler), TakeUsage: func() map[string]lending.CoreSeconds {
 		usages := map[string]lending.CoreSeconds{}
 		for _, pool := range pools {
 			usages[pool] = lending.CoreSeconds{Lent: Interval.Seconds(), Used: Interval.Seconds() / 2}
