@@ -16,6 +16,10 @@ type StreamRequest struct {
 	Threads       int            // As in Request.
 	// IsLowDelay limits the lookahead to 4 frames and runs of B-frames to 1.
 	IsLowDelay bool
+	// OmitsLookahead, with IsLowDelay, allows neither of them. That costs 12 to 17% of the bitrate.
+	OmitsLookahead bool
+	// PeakFrameRate replaces a lower Format.FrameRate in the rate control. The H.264 level stays.
+	PeakFrameRate float64
 	// FollowsKeyframes gives the outputs an IDR picture at each of the source's. Without it, low delay has one a second. After a
 	// switch, Chromium plays the old variant only up to its next keyframe, and freezes until the new one's.
 	FollowsKeyframes bool

@@ -28,31 +28,20 @@ func (e *Encoder) EncodeParts(ctx context.Context, request encoder.PartRequest) 
 	if err != nil || video == nil {
 		return err
 	}
-	sourceBitrate := estimateVideoBitrate(video, request.Info.FrameRate)
-	frames := make(chan media.Sample, mpegts.MaxFrameCount)
+	feeder := newPartFeeder(encoder.StreamRequest{
+		Format: request.Info.Format, SourceBitrate: estimateVideoBitrate(video, request.Info.FrameRate), Outputs: request.Outputs, Threads: request.Threads, IsLowDelay: true,
+		FollowsKeyframes: request.Info.Keyframes[0] == 0 || float64(request.Info.Keyframes[0]) >= minKeyframeSeconds*request.Info.FrameRate,
+		StartPTS:         c.startPTS, StartIndex: c.startIndex, FindPartEnd: c.findPartEnd, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
+	}, c.latestPart)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return feeder.feedStreams(ctx, c, video) })
 	group.Go(func() error {
-		for len(video) > 0 {
-			for _, frame := range video {
-				select {
-				case frames <- frame:
-				case <-ctx.Done():
-					return nil
-				}
-			}
-			if _, video, err = c.readPart(ctx); err != nil {
+		for stream := range feeder.streams {
+			if err := e.EncodeStream(ctx, stream); err != nil {
 				return err
 			}
 		}
-		close(frames)
 		return nil
-	})
-	group.Go(func() error {
-		return e.EncodeStream(ctx, encoder.StreamRequest{
-			Format: request.Info.Format, SourceBitrate: sourceBitrate, Outputs: request.Outputs, Threads: request.Threads, IsLowDelay: true,
-			FollowsKeyframes: request.Info.Keyframes[0] == 0 || float64(request.Info.Keyframes[0]) >= minKeyframeSeconds*request.Info.FrameRate,
-			StartPTS:         c.startPTS, StartIndex: c.startIndex, Frames: frames, FindPartEnd: c.findPartEnd, WriteFrame: c.writeFrame, WriteThumbnail: request.WriteThumbnail,
-		})
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -81,8 +70,9 @@ type partCutter struct {
 	startPTS   int64
 	startIndex int
 	// Only the goroutine that reads parts uses these fields.
-	lastDTS *int64
-	preroll [][]byte
+	lastDTS    *int64
+	preroll    [][]byte
+	latestPart encoder.SourcePart
 
 	mutex sync.Mutex // Guards the fields below.
 	// parts holds the source frames of the parts that are not written.
@@ -186,7 +176,7 @@ func (c *partCutter) readPart(ctx context.Context) (part encoder.SourcePart, vid
 			stream.Video[index].DTS += shift
 		}
 	}
-	c.lastDTS = new(stream.Video[len(stream.Video)-1].DTS)
+	c.lastDTS, c.latestPart = new(stream.Video[len(stream.Video)-1].DTS), part
 	return part, stream.Video, nil
 }
 
@@ -205,9 +195,7 @@ func (c *partCutter) findPartEnd(index int) int {
 func (c *partCutter) writeFrame(outputIndex int, frame media.Sample) error {
 	c.mutex.Lock()
 	output, now := &c.outputs[outputIndex], time.Now()
-	if output.frames = append(output.frames, frame); frame.IsKeyframe {
-		output.parameterSets = collectParameterSets([]media.Sample{frame})
-	}
+	output.frames = append(output.frames, frame)
 	c.activeAt, c.busyTime = now, c.busyTime+now.Sub(c.activeAt)
 	c.mutex.Unlock()
 	return c.writeCompleteParts()
@@ -240,6 +228,11 @@ func (c *partCutter) takePart() (results [][]byte, busyTime time.Duration) {
 		}
 		if !h264.HasParameterSet(video[0]) { // Shaka fails on a part without them.
 			video[0].Data = insertUnits(video[0].Data, output.parameterSets)
+		}
+		for _, frame := range video {
+			if frame.IsKeyframe {
+				output.parameterSets = collectParameterSets([]media.Sample{frame})
+			}
 		}
 		results[index] = mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
 	}

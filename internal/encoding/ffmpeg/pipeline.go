@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -22,10 +23,12 @@ var exactDecoderOptions = []string{"-strict", "strict", "-flags", "unaligned"}
 // outputPlan holds what decides the arguments of one output.
 type outputPlan struct {
 	media.Output
-	source       media.Format
-	reorderDepth int
-	frameCount   int // The expected number of the output's frames.
-	isLowDelay   bool
+	source            media.Format
+	reorderDepth      int
+	frameCount        int // The expected number of the output's frames.
+	isLowDelay        bool
+	omitsLookahead    bool
+	declaredFrameRate float64 // The source's in the playlists, if it may differ from source.FrameRate.
 	contentHints
 }
 
@@ -96,7 +99,7 @@ func divideThreads(outputs []media.Output, index, threads int) int {
 }
 
 func (e *Encoder) buildOutput(plan outputPlan, gopLength, threads int) resident.Output {
-	level := plan.FindLevel(plan.source.FrameRate)
+	level := plan.FindLevel(cmp.Or(plan.declaredFrameRate, plan.source.FrameRate))
 	output := resident.Output{Codec: e.options.Codec, BitstreamFilter: buildTagFilter(plan.source), Options: []string{
 		"-threads", strconv.Itoa(threads), "-profile:v", "high", "-level:v", fmt.Sprintf("%d.%d", level/10, level%10), "-g", strconv.Itoa(gopLength),
 	}}

@@ -62,10 +62,11 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 	var writers []frameWriter
 	for index, output := range request.Outputs {
 		plan := outputPlan{Output: output, source: line.format, isLowDelay: request.IsLowDelay, contentHints: estimateContent(first, request.SourceBitrate)}
+		plan.omitsLookahead, plan.declaredFrameRate = request.OmitsLookahead, request.Format.FrameRate
 		plan.frameCount = int(output.GetFrameRate(line.format.FrameRate) * media.TargetDuration.Seconds())
 		// A single B-frame keeps the DTS increasing whatever the later timestamps are. The FFmpeg program may repeat the last
 		// picture, which can only be discarded if no B-frame refers to it.
-		if _, isResident := s.runner.(*residentRunner); isResident && float64(first.PTS-first.DTS) >= math.Floor(s.getOutputStep(output)) {
+		if _, isResident := s.runner.(*residentRunner); isResident && !request.OmitsLookahead && float64(first.PTS-first.DTS) >= math.Floor(s.getOutputStep(output)) {
 			plan.reorderDepth, s.outputs[index].hasBFrames = 1, true
 		}
 		plans, writers = append(plans, plan), append(writers, func(frame media.Sample) error { return s.writeOutput(index, frame) })
@@ -130,7 +131,7 @@ func (s *stream) openSource(first media.Sample) error {
 	if err != nil {
 		return err
 	}
-	format.FrameRate, format.Interlaced = s.request.Format.FrameRate, format.Interlaced || s.request.Format.Interlaced
+	format.FrameRate, format.Interlaced = max(s.request.Format.FrameRate, s.request.PeakFrameRate), format.Interlaced || s.request.Format.Interlaced
 	s.source = &track{format: format, firstRank: s.request.StartIndex, stepTicks: max(1, int64(math.Round(media.TicksPerSecond/format.FrameRate)))}
 	s.lastDTS = first.DTS - 1
 	return s.addFrame(first)

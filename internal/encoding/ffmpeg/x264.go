@@ -14,6 +14,8 @@ const (
 	rateParameters = "stitchable=1:scenecut=0:aq-mode=2:qcomp=0.5"
 	// lowDelayParameters cost 1 to 2% of the bitrate. Frame threads would each hold back a frame.
 	lowDelayParameters = "rc-lookahead=4:sync-lookahead=0:sliced-threads=1"
+	// Without force-cfr, x264 holds a frame to learn its duration.
+	noLookaheadParameters = "rc-lookahead=0:force-cfr=1"
 
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	// A still picture has most of its bitrate to spare, and viewers have time to read its text.
@@ -83,6 +85,9 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	}
 	if plan.isLowDelay {
 		parameters += fmt.Sprintf(":%s:bframes=%d", lowDelayParameters, min(plan.reorderDepth, selectAnalysis(plan).bFrameCount, 1))
+	}
+	if plan.omitsLookahead {
+		parameters += ":" + noLookaheadParameters
 	}
 	rateFactor, rateShare := constantRateFactor, 1.0
 	if isReference {
