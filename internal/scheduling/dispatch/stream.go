@@ -203,6 +203,9 @@ func (d *Dispatcher) recordStreamOutput(s *session, output *workerproto.StreamOu
 	case len(output.Results) != len(run.lease.Outputs) || run.nextIndex >= int(run.sentEnd.Load()):
 		d.quarantineWorker(s.identity, errors.New("result does not belong to a part that the worker was sent"))
 	default:
+		if f := run.feed; f.isOwn && !f.isScheduled && d.scheduler.IsStreaming(output.ID) { // The worker had the part before the next tick.
+			d.scheduler.FeedSegment(now, *f.latest.Load())
+		}
 		if taken := d.scheduler.RecordStreamPart(now, output.ID, output.BusyTime); taken != 0 {
 			run.delivered <- deliveredPart{index: run.nextIndex, renditions: taken, results: output.Results}
 			run.nextIndex++

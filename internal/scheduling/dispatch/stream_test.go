@@ -50,6 +50,12 @@ func (c *testCluster) startStreamWorker(name string, alter func(*encoder.PartDes
 
 // feedSegment offers a complete segment with the lowest rendition to the first server.
 func (c *testCluster) feedSegment() job.Feed {
+	feed := c.newFeed()
+	c.servers[0].FeedSegment(feed)
+	return feed
+}
+
+func (c *testCluster) newFeed() job.Feed {
 	source := make([]byte, partCount*partSize)
 	ref, err := c.servers[0].node.Write(c.t.Context(), replica.WriteRequest{Channel: 1, Body: bytes.NewReader(source), Size: len(source)})
 	require.NoError(c.t, err)
@@ -59,7 +65,6 @@ func (c *testCluster) feedSegment() job.Feed {
 		Deadlines: slices.Repeat([]time.Duration{monotonic.Now() + testTimeout}, partCount),
 	}
 	feed.Info.Duration, feed.Info.FrameCount = partCount*500*time.Millisecond, partCount*30
-	c.servers[0].FeedSegment(feed)
 	return feed
 }
 
@@ -89,6 +94,27 @@ func TestStreamedPartsAreStoredAndOfferedAgainToANewOwner(t *testing.T) {
 	result.Epoch, feed.Epoch = 2, 2
 	c.servers[0].FeedSegment(feed)
 	require.Equal(t, result, c.waitForLastPart(feed.Epoch))
+}
+
+// The scheduler learns of a part at its next tick, and the worker at once. See journal/bugs/early-part-result-is-dropped.md.
+func TestResultThatPrecedesTheSchedulersTickContinuesItsStream(t *testing.T) {
+	c := startStreamCluster(t)
+	c.startStreamWorker("one", func(*encoder.PartDescription) {})
+	for sequence := range int64(5) {
+		complete := c.newFeed()
+		complete.Sequence, complete.Epoch = sequence, sequence+1
+		open := complete
+		open.Parts, open.Deadlines, open.IsComplete = open.Parts[:partCount-1], open.Deadlines[:partCount-1], false
+		c.servers[0].FeedSegment(open)
+		c.waitUntil("the first part is offered", func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return slices.ContainsFunc(c.partResults, func(result job.PartResult) bool { return result.Epoch == open.Epoch })
+		})
+		c.servers[0].FeedSegment(complete)
+		c.servers[0].GetStatus() // Like any event, it applies the posted feed before the tick.
+		require.Zero(t, c.waitForLastPart(complete.Epoch).FirstIndex, "another stream has delivered the last part")
+	}
 }
 
 func TestWorkerThatSendsAnotherPartIsQuarantinedAndPublishesNothing(t *testing.T) {
