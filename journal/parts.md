@@ -23,7 +23,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 | How does `push` send parts? | `PUT` with `parts`, `first_part` and `open`, to any server. A server that did not save the previous request reads the segment so far. The owner compares the checksum that each request extends. | A stream would tie `push` to one server. |
 | How do workers of 0.3.1 get a chained input? | Its 16 extra bytes follow the holder's name in the capability, which they do not read. | A new layout would make them refuse the job. |
 
-Deviations from HLS: a part before a pause of the video can be under 85% of the target, and one that holds a gap inside a run of B-frames can exceed it. A playlist loses its part tags when its publisher sends whole segments, [except for the hold-back](bugs/shaka-needs-part-hold-back.md).
+Deviations from HLS: a part before a pause of the video can be under 85% of the target. A playlist loses its part tags when its publisher sends whole segments, [except for the hold-back](bugs/shaka-needs-part-hold-back.md).
 
 ## Cost
 

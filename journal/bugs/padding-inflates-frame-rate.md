@@ -6,3 +6,6 @@
 - **Fix.** The estimate ignores every step of a padding frame. It is the one that a server applies to the segments of `push`, so both paths agree.
 - **Cost.** None.
 - **Test.** `TestPartsOfASlowPassageHaveNoHigherFrameRateThanTheSource`; 31 of its 63 cases failed before.
+
+The same fix covers a find of an independent test of clients, by a model. GStreamer's `flvmux` gives the first three frames of a stream with B-frames the DTS 0. The segmenter puts them a tick apart, so the first part measured 34.3 fps,
+and 160p30 omitted every second frame for 2 s. `TestPartsOfAStreamWithClampedFirstDTSHaveItsFrameRate` shows it.

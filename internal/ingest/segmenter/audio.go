@@ -140,19 +140,6 @@ func (s *Segmenter) decideAudioStep(frame *queuedFrame, isFinal bool) (isDecided
 	return true
 }
 
-// findConfig returns the configuration for a segment that starts at pts: the one in use just after
-// that, or else the first before endPTS. It is zero if there is no such frame.
-func (a *audioTrack) findConfig(pts, endPTS int64) (config aac.AudioConfig) {
-	const tolerance = second / 4
-	for _, frame := range a.frames[:a.mappedCount] {
-		if frame.PTS >= endPTS || (frame.PTS > pts+tolerance && config != aac.AudioConfig{}) {
-			break
-		}
-		config = aac.GetAudioConfig(frame.Data)
-	}
-	return config
-}
-
 // findFirstConfig returns the configuration of the oldest queued frame, or zero.
 func (a *audioTrack) findFirstConfig() (config aac.AudioConfig) {
 	if len(a.frames) > 0 {

@@ -29,6 +29,7 @@ type videoClock struct {
 	previousStep  int64 // On the timeline.
 	shorterStep   int64 // The shorter of the two latest steps.
 	arrivalIndex  int64 // Of the previous frame.
+	nearGapCount  int   // The frames from the previous one on that are still near the latest gap.
 	// gapTicks is the sum of the latest gaps in quick succession, and gapEnd is where they ended.
 	gapTicks, gapEnd int64
 }
@@ -85,6 +86,10 @@ func (c *videoClock) advance(frame *queuedFrame, shift int64) {
 	if gap := max(step, frame.arrival.absenceTicks); gap > minGapTicks {
 		c.gapTicks, c.gapEnd = c.getGapTicksNear(frame.DTS-step)+gap, frame.DTS
 	}
+	if c.nearGapCount = max(0, c.nearGapCount-1); step > 3*c.frameTicks/2 {
+		c.nearGapCount = h264.UsualReorderDepth + 1
+	}
+	frame.isNearGap = c.nearGapCount > 0
 	c.previousStep, c.shorterStep = step, min(step, c.previousStep)
 	if frame.DTS <= c.latest[0] {
 		return

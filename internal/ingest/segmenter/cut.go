@@ -78,6 +78,9 @@ func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
 			if (last.isRepeated || step >= s.getMaxStep() || followsPendingFrame) && !continuesRun(open, *frame) {
 				s.repeatPictureUntil(frame.DTS)
 			}
+			if !s.divideLongStep(!isFinal && s.mappedCount-s.plannedCount <= maxRunLength) {
+				return
+			}
 		}
 		if isUnconfirmed { // Its DTS is confirmed, so the picture was repeated up to it.
 			return
@@ -207,21 +210,4 @@ func (s *Segmenter) cutAtEnd() {
 	}
 	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endPTS})
 	s.openIndex += len(open)
-}
-
-// cutAtAudioChange divides the oldest cut segment at its first keyframe or recovery point with another
-// audio configuration. A discontinuity is possible only there.
-func (s *Segmenter) cutAtAudioChange() {
-	frames, endPTS := s.video.frames[:s.cuts[0].frameCount], s.cuts[0].endPTS
-	if frames[0].role != startsSegment { // The change waits for the next segment.
-		return
-	}
-	config := s.audio.findConfig(frames[0].PTS, endPTS)
-	for index, frame := range frames {
-		if index > 0 && frame.picture.IsRandomAccess() && s.audio.findConfig(frame.PTS, endPTS) != config {
-			s.cuts[0].frameCount -= index
-			s.cuts = slices.Insert(s.cuts, 0, newCut(frames, index))
-			return
-		}
-	}
 }

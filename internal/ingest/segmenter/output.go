@@ -104,7 +104,9 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	for index, frame := range video { // No PTS may precede its DTS in the output.
 		video[index].PTS = max(frame.PTS, frame.DTS-maxDTSExcess-minDTSLead)
 	}
-	output.order.RestoreOrder(video, pictures)
+	if !s.mustKeepPTS(s.video.frames[:c.frameCount]) {
+		output.order.RestoreOrder(video, pictures)
+	}
 	// The last segment's audio ends with its pictures, whose PTS may just have changed.
 	highestPTS := slices.MaxFunc(video, func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
 	c.endPTS = min(c.endPTS, c.endDTS+max(0, highestPTS-video[len(video)-1].DTS)+maxAudioCutDelay+maxJitter)
@@ -131,6 +133,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	if len(next) > 0 {
 		video, pictures = s.padOldestCut(video, pictures, max(frameRate, output.format.FrameRate), dtsOffset, ptsOffset)
 	}
+	s.separatePTS(video)
 	info := mpegts.DescribePictures(first.parameters.format, pictures)
 	for _, frame := range video {
 		info.VideoSize += len(frame.Data)
@@ -140,9 +143,8 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	// The format changes only where a discontinuity is possible.
 	if !first.picture.IsRandomAccess() || first.role == startsLaterPart {
 		info.Interlaced = output.format.Interlaced
-	} else if !output.isVideoOnly || s.audioTrackCount > 0 {
-		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, aac.DefaultAudioConfig)
 	}
+	output.audioConfig = s.chooseSegmentConfig(c)
 	output.audioConfig.Describe(&info.Format)
 	audio := output.fillAudio(inputAudio, min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, isLast)
 

@@ -205,6 +205,35 @@ func (s *Segmenter) endsSegmentWithParts(first, newest *queuedFrame) bool {
 	return isDue || isNewJump || !isSameFormat(first.parameters.format, newest.parameters.format)
 }
 
+// mustKeepPTS reports whether frames are a part whose slice headers say nothing about its PTS. Lost frames make the headers'
+// order wrap, and a part is too short to tell that from wrong timestamps. See journal/bugs/lost-frames-repeat-a-pts.md.
+func (s *Segmenter) mustKeepPTS(frames []queuedFrame) bool {
+	return frames[0].role != startsSegment && s.clock.keyframeDelay > 0 && slices.ContainsFunc(frames, func(frame queuedFrame) bool { return frame.isNearGap })
+}
+
+// separatePTS delays each frame of the oldest cut, if that is a part, by a tick while an earlier one of its segment has its PTS.
+func (s *Segmenter) separatePTS(video []media.Sample) {
+	var earlier []queuedFrame
+	switch s.video.frames[0].role {
+	case startsSegment:
+		return
+	case startsLaterPart:
+		earlier = s.parts.video.frames
+	}
+	usedPTS := make(map[int64]bool, len(video))
+	for index, minPTS := 0, slices.MinFunc(video, media.ComparePTS).PTS; index < len(earlier); index++ {
+		if earlier[index].PTS >= minPTS {
+			usedPTS[earlier[index].PTS] = true
+		}
+	}
+	for index := range video {
+		for usedPTS[video[index].PTS] {
+			video[index].PTS++
+		}
+		usedPTS[video[index].PTS] = true
+	}
+}
+
 // getOutputBuffer returns the memory to which the oldest cut is appended.
 func (s *Segmenter) getOutputBuffer() []byte {
 	if s.video.frames[0].role == startsLaterPart {

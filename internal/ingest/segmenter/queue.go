@@ -23,6 +23,7 @@ type queuedFrame struct {
 	picture       h264.Picture
 	parameters    *activeParameters
 	isReordered   bool // It is presented before an earlier picture.
+	isNearGap     bool // A gap in the DTS precedes it by less than a run of B-frames.
 	isRepeated    bool // It is generated, and shows the previous picture.
 	isLookahead   bool // It is presented before its still screen, and a copy after it.
 	isUndecodable bool // It has no data, and only advances the clock.

@@ -111,7 +111,7 @@ type Segmenter struct {
 	loneStep          offsetChange // At the previous frame, if the audio has not stepped with it.
 	still             stillScreen
 	lookahead         []queuedFrame // Those that await their copy, in presentation order and without data.
-	emitted           []queuedFrame // The last maxRunLength frames that video has lost to segments, without data.
+	emitted           []queuedFrame // The latest frames that video has lost to segments, without data.
 	hasJumped         bool          // Since the latest keyframe or recovery point.
 	mayLackReferences bool          // Encoded frames may be missing at one of those jumps.
 	hasLongLoss       bool          // Encoded frames may be missing in a pause since then.

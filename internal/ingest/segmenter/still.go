@@ -171,10 +171,14 @@ func (s *Segmenter) repeatPictureUntil(nextDTS int64) (hasRepeated bool) {
 }
 
 func (s *Segmenter) recordEmittedFrames(frames []queuedFrame) {
-	for _, frame := range frames[max(0, len(frames)-maxRunLength):] {
-		s.emitted = append(s.emitted, queuedFrame{Sample: media.Sample{PTS: frame.PTS}, picture: frame.picture})
+	for _, frame := range frames[max(0, len(frames)-2*maxRunLength):] {
+		s.emitted = append(s.emitted, queuedFrame{Sample: media.Sample{PTS: frame.PTS}, picture: frame.picture, isRepeated: frame.isRepeated})
 	}
-	s.emitted = slices.Delete(s.emitted, 0, max(0, len(s.emitted)-maxRunLength))
+	// Repetitions must not displace a frame that is still to be presented.
+	for len(s.emitted) > 2*maxRunLength {
+		index := max(0, slices.IndexFunc(s.emitted[:maxRunLength], func(frame queuedFrame) bool { return frame.isRepeated }))
+		s.emitted = slices.Delete(s.emitted, index, index+1)
+	}
 }
 
 // listPendingFrames returns the frames before index that are presented after shown, in that order. They exist where

@@ -1,0 +1,129 @@
+package segmenter_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// encodeVideo returns frameCount frames of x264 at 30 fps, with a keyframe every 2 s.
+func encodeVideo(t *testing.T, frameCount int, options string) []media.Sample {
+	stream, err := mpegts.Demux(mpegtstest.RunFFmpeg(t, nil, fmt.Sprintf(
+		"-f lavfi -i testsrc2=s=96x64:r=30 -frames:v %d -c:v libx264 -threads 1 -preset superfast -g 60 -sc_threshold 0 -b_strategy 0 %s -f mpegts -", frameCount, options)))
+	require.NoError(t, err)
+	return stream.Video
+}
+
+// sendVideo sends video with continuous audio, and returns the output's video.
+func (c *checkedSegmenter) sendVideo(t *testing.T, video []media.Sample) (output []media.Sample) {
+	audioPTS := video[0].PTS
+	for _, frame := range video {
+		for ; audioPTS < frame.DTS; audioPTS += mpegtstest.AudioFrameTicks {
+			require.NoError(t, c.WriteAudio(mpegtstest.NewAudioFrame(t, audioPTS, 20)))
+		}
+		require.NoError(t, c.WriteVideo(frame))
+	}
+	require.NoError(t, c.Flush())
+	for _, stream := range c.streams {
+		output = append(output, stream.Video...)
+	}
+	return output
+}
+
+// See journal/bugs/lost-frames-repeat-a-pts.md.
+func TestPartsKeepTheTimestampsOfFramesAroundALoss(t *testing.T) {
+	t.Parallel()
+	video := encodeVideo(t, 240, "-bf 3")
+	for start := 121; start < 180; start++ {
+		for _, count := range []int{3, 9, 14, 20, 26, 28, 30, 45} {
+			t.Run(fmt.Sprint(count, " frames from ", start), func(t *testing.T) {
+				input := slices.Delete(slices.Clone(video), start, start+count)
+				output := newCheckedSegmenter(t).sendVideo(t, input)
+				times := map[int64]bool{}
+				for _, frame := range output {
+					require.False(t, times[frame.PTS-output[0].PTS], "PTS %d is repeated", frame.PTS)
+					times[frame.PTS-output[0].PTS] = true
+				}
+				for index, frame := range input {
+					require.True(t, times[frame.PTS-input[0].PTS], "frame %d has moved", index)
+				}
+			})
+		}
+	}
+}
+
+// GStreamer's flvmux replaces the negative DTS of the first frames by 0. See journal/bugs/padding-inflates-frame-rate.md.
+func TestPartsOfAStreamWithClampedFirstDTSHaveItsFrameRate(t *testing.T) {
+	t.Parallel()
+	video, checked := encodeVideo(t, 30, "-bf 3"), newCheckedSegmenter(t)
+	for index, frame := range video {
+		frame.DTS = max(frame.DTS, video[0].PTS)
+		require.NoError(t, checked.WriteVideo(frame))
+		require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, video[0].PTS+int64(2*index)*mpegtstest.AudioFrameTicks, 20)))
+		require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, video[0].PTS+int64(2*index+1)*mpegtstest.AudioFrameTicks, 20)))
+	}
+	require.NotEmpty(t, checked.open.Parts)
+	require.Equal(t, 30.0, checked.open.Info.FrameRate)
+}
+
+// listChecksums decodes video, and returns the checksum of each picture in the decoder's order.
+func listChecksums(t *testing.T, video []media.Sample) (checksums []string) {
+	data := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
+	for line := range strings.Lines(string(mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -fps_mode passthrough -vf setpts=N/TB -f framecrc -"))) {
+		if fields := strings.Fields(line); fields[0] == "0," {
+			checksums = append(checksums, fields[5])
+		}
+	}
+	return checksums
+}
+
+// See journal/bugs/part-exceeds-its-target.md.
+func TestPartsOfSlowVideoWithBFramesStayWithinTheirTarget(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"-bf 1", "-bf 3", "-bf 3 -b-pyramid none", "-bf 5"} {
+		for _, slowStep := range []int64{20, 30, 40, 55} {
+			t.Run(fmt.Sprint(options, ", steps of ", slowStep), func(t *testing.T) {
+				t.Parallel()
+				video := encodeVideo(t, 250, options)
+				expected, firstDTS := listChecksums(t, video), video[0].DTS
+				slowDown := func(ticks int64) int64 { // From frame 175 to 189, which includes a keyframe.
+					return ticks + min(max(0, (ticks-firstDTS)/frameTicks-175), 14)*(slowStep-1)*frameTicks
+				}
+				for index, frame := range video {
+					video[index].PTS, video[index].DTS = slowDown(frame.PTS), slowDown(frame.DTS)
+				}
+				checked := newCheckedSegmenter(t)
+				output := checked.sendVideo(t, video)
+				for _, segment := range checked.segments {
+					require.NotEmpty(t, segment.Parts)
+					for _, part := range segment.Parts {
+						require.LessOrEqual(t, part.Duration, media.PartTargetDuration+time.Microsecond)
+					}
+				}
+				checksums, offset := listChecksums(t, output), output[0].PTS-video[0].PTS
+				require.Equal(t, len(output), len(checksums), "decoded frames")
+				require.Equal(t, expected, slices.Compact(slices.Clone(checksums)))
+				if slowStep > 30 { // The decoder returns the lookahead frames of a run of over 4 s later than their PTS.
+					return
+				}
+				slices.SortFunc(video, media.ComparePTS)
+				slices.SortFunc(output, media.ComparePTS)
+				for index, frame := range output {
+					rank, isOriginal := slices.BinarySearchFunc(video, media.Sample{PTS: frame.PTS - offset}, media.ComparePTS)
+					if !isOriginal {
+						rank--
+					}
+					require.Equal(t, expected[rank], checksums[index], "output frame %d should show picture %d", index, rank)
+				}
+			})
+		}
+	}
+}
