@@ -42,6 +42,11 @@ A [large GOP](bugs/large-gop-still-screen.md) is spread over several segments. A
 
 `overlap.go` delays a frame until its predecessor has ended, which spreads bursts without looking ahead. Working every remaining delay off at 3% put 5 of 40 streams with large PES packets out of sync; the delay of one packet now stays.
 
+## A forward jump of one track
+
+These inputs have the same timestamps in the same order: audio whose clock jumps by 2 s, and valid audio whose sender drops a backlog of 2 s. A repair of the first would move the sound of the second by 2 s for good.
+So the jump is followed, and `TestForwardJumpOfOneTrackKeepsTheSoundWithItsPicture` is expected to fail.
+
 ## A jump of the video alone next to a gap
 
 Seven of 100 seeds left the sound 0.2 to 1.9 s off, beyond a margin of 0.2 s in one of the test's two assertions; the other allowed 2.1 s. In each, the video's clock alone jumped by over 10 s next to a gap.

@@ -1,6 +1,7 @@
 # A short video gap before a numbered segment becomes a discontinuity
 
-**Since 0.4.0.** This is the stated contract, and the status warns when the next segment shows the gap (`TestShortVideoGapBeforeANumberedSegmentIsReported`). The rest describes release 0.3.1.
+**Since 0.4.0.** This is the stated contract, and the status warns when the next segment shows the gap (`TestShortVideoGapBeforeANumberedSegmentIsReported`). No estimate can fix it. These first segments both have 93 frames at 30 fps and 4 s of audio: one before a video gap of 0.9 s, which lasts 4 s, and one whose audio is muxed 0.9 s ahead, which lasts 3.1 s.
+Only the next segment tells them apart, and waiting for it would list every segment 4 s later. `TestNumberedSegmentIncludesAShortVideoGapAtItsEnd` is expected to fail. The rest describes release 0.3.1.
 
 - **Found by** an independent test of the media fixes, by a model, as a lead. It repeated on real processes, with segments that FFmpeg had cut.
 - **Symptom.** The video stopped 0.7 s before a keyframe, and the audio continued. That segment of 4 s was listed as 3.3 s, before a discontinuity. With B-frames, a gap of 1.4 s did the same. Every frame is stored.
