@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -81,31 +82,23 @@ func TestFFmpegDecodesTheSamePicturesAcrossAChangeOfSize(t *testing.T) {
 	require.InDelta(t, 2*44_100*2, len(mpegtstest.RunFFmpeg(t, nil, "-i "+path+" -map 0:a -f s16le -")), 8*1024)
 }
 
-// joinWithMonoEnd returns the audio tracks of segments whose last one has one channel instead of two.
-func joinWithMonoEnd(t *testing.T, segments ...Segment) []*pmp4.Track {
-	last := &segments[len(segments)-1]
-	last.Discontinuity = true
-	for _, frame := range last.Audio {
+// The frames of newSegment cannot be decoded, and so not converted.
+func TestSoundThatCannotBeConvertedGetsAFurtherTrack(t *testing.T) {
+	stereo, mono := newSegment(t, 0, true), newSegment(t, 4*media.TicksPerSecond, true)
+	for _, frame := range mono.Audio {
 		frame.Data[3] ^= 0xc0
 	}
-	file, err := Join(segments)
+	file, err := Join([]Segment{stereo, mono})
 	require.NoError(t, err)
 	var presentation pmp4.Presentation
 	require.NoError(t, presentation.Unmarshal(bytes.NewReader(file)))
 	require.Len(t, presentation.Tracks, 3)
-	return presentation.Tracks[1:]
-}
-
-func TestEachAudioConfigurationGetsATrack(t *testing.T) {
-	stereo := newSegment(t, 0, true)
-	for index, track := range joinWithMonoEnd(t, stereo, newSegment(t, 0, true)) {
-		require.EqualValues(t, 1+index, track.Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
-		require.Len(t, track.Samples, len(stereo.Audio))
+	require.EqualValues(t, 2, presentation.Tracks[1].Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
+	require.EqualValues(t, 1, presentation.Tracks[2].Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
+	samples := presentation.Tracks[2].Samples
+	for index, sample := range samples[len(samples)-len(mono.Audio):] {
+		payload, err := sample.GetPayload()
+		require.NoError(t, err)
+		require.Equal(t, mono.Audio[index].Data[aac.ADTSHeaderSize:], payload)
 	}
-}
-
-func TestFirstAudioTrackHasTheMostFrames(t *testing.T) {
-	first := joinWithMonoEnd(t, newSegment(t, 0, true), newSegment(t, 4*media.TicksPerSecond, true), newSegment(t, 0, true))[0]
-	require.Equal(t, 2, first.ID)
-	require.EqualValues(t, 2, first.Codec.(*codecs.MPEG4Audio).Config.ChannelConfig)
 }

@@ -62,7 +62,7 @@ func Write(output io.Writer, segmentCount int, readSegment func(index int) (Segm
 		}
 		return nil, fmt.Errorf("segment %d has changed since its first read", l.segmentIndex)
 	}
-	presentation, err := buildPresentation(segments, func(frame media.Sample) (uint32, func() ([]byte, error)) {
+	joined, err := buildFile(segments, func(frame media.Sample) (uint32, func() ([]byte, error)) {
 		if l, isStored := locations[&frame.Data[0]]; isStored {
 			return l.size, func() ([]byte, error) { return readPayload(l) }
 		}
@@ -71,7 +71,7 @@ func Write(output io.Writer, segmentCount int, readSegment func(index int) (Segm
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoFile, err)
 	}
-	return presentation.Marshal(output)
+	return joined.write(output)
 }
 
 // copyHeaders returns an access unit, which is never empty, with at most maxHeaderSize bytes of each slice.

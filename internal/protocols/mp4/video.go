@@ -1,0 +1,118 @@
+package mp4
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/Eyevinn/mp4ff/avc"
+	boxes "github.com/Eyevinn/mp4ff/mp4"
+
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// maxDescriptionCount is below the 1,024 that FFmpeg reads. The parameter sets also stay in the frames.
+const maxDescriptionCount = 1000
+
+func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayload payloadFunc) (*track, error) {
+	frameTicks := max(1, h264.EstimateFrameTicks(frames))
+	if !frames[0].IsKeyframe {
+		frames = hideRecovery(frames, startPTS, frameTicks)
+	}
+	for index := len(frames) - 1; index >= 0; index-- {
+		if frames[index].DTS = min(frames[index].DTS, frames[index].PTS); index+1 < len(frames) {
+			frames[index].DTS = min(frames[index].DTS, frames[index+1].DTS-1)
+		}
+	}
+	result := &track{timeScale: media.TicksPerSecond, start: frames[0].DTS - startPTS, end: endPTS - startPTS}
+	var parser h264.PictureParser
+	descriptionIDs, descriptionID := map[string]uint32{}, uint32(1)
+	for index, frame := range frames {
+		picture := parser.Parse(frame.Data)
+		// With intra refresh, a seek to a recovery point would show wrong pictures. Players would skip the IDR picture for a recovery point at startPTS.
+		isSync := index == 0 || frame.IsKeyframe || picture.IsRecoveryPoint && !picture.StartsRefresh() && frame.PTS > startPTS
+		if format, err := parser.Parameters.GetFormat(); err == nil && (isSync || len(descriptionIDs) == 0) {
+			parameterSets := parser.Parameters.AppendActive(nil)
+			if descriptionIDs[string(parameterSets)] == 0 && len(descriptionIDs) < maxDescriptionCount {
+				result.addVideoDescription(&parser.Parameters, format)
+				descriptionIDs[string(parameterSets)] = uint32(len(result.descriptions))
+			}
+			if id := descriptionIDs[string(parameterSets)]; id != 0 {
+				descriptionID = id
+			}
+		}
+		// Some programs take the sum of the samples' durations for the track's.
+		duration := max(min(frameTicks, endPTS-frame.PTS), result.end-(frame.DTS-frames[0].DTS))
+		if index+1 < len(frames) {
+			duration = frames[index+1].DTS - frame.DTS
+		}
+		size, getPayload := describePayload(frame)
+		result.samples = append(result.samples, sample{
+			duration: uint32(duration), ptsOffset: int32(frame.PTS - frame.DTS), isSync: isSync, descriptionID: descriptionID, size: size, getPayload: getPayload,
+		})
+	}
+	if len(descriptionIDs) == 0 {
+		return nil, errors.New("segments have no valid H.264 parameter sets")
+	}
+	return result, nil
+}
+
+// hideRecovery takes frames that start without an IDR picture, which browsers need, and prepends one. That and the pictures
+// that lack a reference move before startPTS, where players decode but do not show them. The first correct picture fills their time.
+func hideRecovery(frames []media.Sample, startPTS, frameTicks int64) []media.Sample {
+	var parser h264.PictureParser
+	var pictures []h264.Picture
+	for _, frame := range frames {
+		if frame.IsKeyframe {
+			break
+		}
+		pictures = append(pictures, parser.Parse(frame.Data))
+	}
+	correctPTS := startPTS
+	if index := sort.Search(len(pictures), func(index int) bool { return h264.IsRecovered(pictures[:index+1]) }); pictures[0].IsRecoveryPoint && index < len(frames) {
+		correctPTS = frames[index].PTS
+	}
+	if prefix, err := h264.PrependIDR(frames); err == nil {
+		for index := range prefix {
+			prefix[index].DTS = frames[0].DTS
+		}
+		frames = slices.Concat(prefix, frames)
+	}
+	var moved []int
+	for index, frame := range frames {
+		if frame.PTS <= correctPTS {
+			moved = append(moved, index)
+		}
+	}
+	lastIndex := moved[len(moved)-1]
+	slices.SortStableFunc(moved, func(a, b int) int { return media.ComparePTS(frames[a], frames[b]) })
+	for rank, index := range moved {
+		frames[index].PTS = startPTS - int64(len(moved)-1-rank)*frameTicks
+	}
+	for index, nextDTS := lastIndex, int64(math.MaxInt64); index >= 0; index-- {
+		nextDTS = min(frames[index].DTS, frames[index].PTS, nextDTS-frameTicks)
+		frames[index].DTS = nextDTS
+	}
+	return frames
+}
+
+// addVideoDescription describes the active parameter sets. The first description gives the track its display size.
+func (t *track) addVideoDescription(parameters *h264.ParameterSets, format media.Format) {
+	units := splitUnits(parameters.AppendActive(nil))
+	sps, pps := units[0], units[1:]
+	chromaFormat, lumaDepth, chromaDepth := parameters.GetSampleFormat()
+	description := boxes.CreateVisualSampleEntryBox("avc1", uint16(format.Width), uint16(format.Height), &boxes.AvcCBox{DecConfRec: avc.DecConfRec{
+		AVCProfileIndication: sps[1], ProfileCompatibility: sps[2], AVCLevelIndication: sps[3], SPSnalus: [][]byte{sps}, PPSnalus: pps[:min(len(pps), math.MaxUint8)],
+		ChromaFormat: byte(chromaFormat), BitDepthLumaMinus1: byte(lumaDepth - 8), BitDepthChromaMinus1: byte(chromaDepth - 8),
+	}})
+	description.CompressorName = ""
+	pixelWidth, pixelHeight := parameters.GetSampleAspectRatio()
+	if pixelWidth != pixelHeight {
+		description.AddChild(&boxes.PaspBox{HSpacing: uint32(pixelWidth), VSpacing: uint32(pixelHeight)})
+	}
+	if t.descriptions = append(t.descriptions, description); len(t.descriptions) == 1 {
+		t.width, t.height = min(format.Width*pixelWidth/pixelHeight, math.MaxUint16), format.Height
+	}
+}
