@@ -93,6 +93,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 
 ## Playback
 
+- [mp4-audio](mp4-audio.md): one audio track in an MP4 file, through every change of format
 - [thumbnails](thumbnails.md): one more frame from an encode, in the memory of two servers
 - [purge-delays](purge-delays.md): purges after a restore or a change of the retention
 - [recording](recording.md): recordings, clips and evidence; the shard log decides, and uploads are repeatable

@@ -21,7 +21,7 @@ Only the chosen options were built, so the others have no measurements.
 | When it is shed | Before the first rendition of its class, but not at the economy step. | A broadcast's first two segments have one even then, or a cluster that is always short would show none. |
 
 The content is not verified. A wrong picture lasts until the next segment's, and a quarantined worker is refused.
-A picture that gets no successor is copied again when a holder changes, so it survives a rolling restart. It is lost if both holders fail within about 5 s, until the next segment that is not shed.
+A picture is copied again when a holder changes, and counts as `under_replicated` until then, so it survives a rolling restart. It is lost if both holders fail before that, until the next segment that is not shed.
 A source no larger than the lowest rendition had no job, and so no thumbnail. It now gets that rendition at its own size, which needs no second kind of job.
 
 ## Measurements

@@ -55,6 +55,7 @@ func TestStreamsWithoutFurtherIDRFramesGetAllRenditions(t *testing.T) {
 				require.NotEmpty(t, server.getState().status.Warnings, protocol)
 			}
 			requireSufficientPreroll(t, servers["rtmp"], expected)
+			checkClips(t, servers["rtmp"].getState().saved, servers["rtmp"].getSegments())
 			_, renditions := transcodeSegments(t, servers["rtmp"])
 			require.Len(t, renditions, 2)
 			for _, rendition := range renditions {

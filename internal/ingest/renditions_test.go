@@ -62,6 +62,7 @@ func transcodeSegments(t *testing.T, server *testServer) (*timeline.Channel, [][
 func checkRenditions(t *testing.T, server *testServer) *timeline.Channel {
 	segments := server.getSegments()
 	log, renditions := transcodeSegments(t, server)
+	checkClips(t, server.getState().saved, segments)
 	for _, rendition := range renditions {
 		mixed := slices.Clone(rendition)
 		for index, source := range server.getState().saved {
@@ -92,8 +93,11 @@ func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte 
 	description := encoder.Description{SourceChecksum: j.Source.Checksum, Info: j.Info, Output: j.Output}
 	request := encoder.NewRequest(description)
 	request.Preroll, request.Source = preroll, source
+	var thumbnail []byte
+	request.WriteThumbnail = func(file []byte) { thumbnail = file }
 	results, err := transcoder.Encode(t.Context(), request)
 	require.NoError(t, err)
+	require.NoError(t, encoder.ValidateThumbnail(j.Info.Format, thumbnail))
 	result := results[0]
 
 	inspection, err := mpegts.Inspect(result, j.Info.Duration)

@@ -48,7 +48,7 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		Archive:         s.archive.GetStatus(),
-		UnderReplicated: storage.UnderReplicated + s.spool.CountUnderReplicated(), DiskFailing: storage.Failing, Unresponsive: storage.Unresponsive,
+		UnderReplicated: storage.UnderReplicated + s.spool.CountUnderReplicated() + s.thumbnails.CountUnderReplicated(), DiskFailing: storage.Failing, Unresponsive: storage.Unresponsive,
 		DiskFull: storage.Full || s.isDiskTooSmall.Load(),
 	}, nil
 }

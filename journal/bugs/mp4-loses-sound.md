@@ -10,4 +10,4 @@
 
 **Tried.** One track with two sample descriptions. FFmpeg decodes it correctly, but Chromium 156 keeps the first rate: after a change from 48 to 44.1 kHz, a tone of 1,000 Hz played at 1,087 Hz. One correct track would need encoding.
 
-**Test.** `TestEachAudioConfigurationGetsATrack`, `TestFirstAudioTrackHasTheMostFrames`.
+**Replaced by** [one converted track](../mp4-audio.md), whose test is `TestFirstAudioTrackHasAllSoundInSync`.

@@ -76,6 +76,8 @@ type Store struct {
 	mutex     sync.Mutex
 	entries   map[channel.ID]entry
 	byteCount int
+	// failedRepair has the channel and holders of the latest repair, if that failed.
+	failedRepair *entry
 }
 
 type entry struct {

@@ -172,6 +172,42 @@ func TestLastPictureSurvivesARollingRestartAndMovesFromADrainingServer(t *testin
 	})
 }
 
+func (c *testCluster) countUnderReplicated() (count int) {
+	for _, s := range c.stores {
+		count += s.CountUnderReplicated()
+	}
+	return count
+}
+
+func TestLastPictureSurvivesRestartsThatWaitOnlyForTheCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		require.NoError(t, c.stores[0].Write(t.Context(), newPicture(1, 1)))
+		for step := range 2 * len(c.stores) {
+			c.startServer(t, step%len(c.stores))
+			if c.countUnderReplicated() > 0 {
+				time.Sleep(sweepInterval + time.Millisecond)
+			}
+			require.Zero(t, c.countUnderReplicated())
+			require.Equal(t, holderCount, c.countCopies(1))
+		}
+	})
+}
+
+func TestPictureThatAHolderRefusesIsNotCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 2)
+		require.NoError(t, c.stores[0].Write(t.Context(), newPicture(1, 1)))
+		for range 2 {
+			c.startServer(t, 1)
+			c.update(func() { delete(c.handlers, c.servers[1].Name) })
+			require.Equal(t, 1, c.countUnderReplicated())
+			time.Sleep(sweepInterval + time.Millisecond)
+			require.Zero(t, c.countUnderReplicated())
+		}
+	})
+}
+
 func TestStoreKeepsItsMemoryLimitAndFormatVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestCluster(t, 1).stores[0]

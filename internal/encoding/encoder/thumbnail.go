@@ -10,7 +10,7 @@ import (
 )
 
 // ThumbnailWriter receives a JPEG file of one of an encode's last pictures, or of a stream's first, with the dimensions
-// of media.Format.FitThumbnail. It does not block or modify the file, and may be called from any goroutine. An
+// of media.Format.FitAnamorphicThumbnail. It does not block or modify the file, and may be called from any goroutine. An
 // encoder may call it any number of times, and fails no encode for a thumbnail.
 type ThumbnailWriter func(file []byte)
 
@@ -49,8 +49,8 @@ func ValidateThumbnail(source media.Format, file []byte) error {
 	if err != nil {
 		return fmt.Errorf("thumbnail: %w", err)
 	}
-	if width, height := source.FitThumbnail(); config.Width != width || config.Height != height {
-		return fmt.Errorf("thumbnail is %dx%d, expected %dx%d", config.Width, config.Height, width, height)
+	if width, height := source.FitThumbnail(); !source.IsThumbnailSize(config.Width, config.Height) {
+		return fmt.Errorf("thumbnail is %dx%d, expected %dx%d for square pixels", config.Width, config.Height, width, height)
 	}
 	return nil
 }

@@ -165,7 +165,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 		return videos, nil
 	}
 	transcoder := e.selectRunner()
-	writers = line.addThumbnail(writers, request.WriteThumbnail)
+	writers = line.addThumbnail(writers, request.WriteThumbnail, line.input[0])
 	input := newProgressReader(line, transcoder.formatInput(line.input), request.ReportProgress)
 	lastCollector.reportProgress = input.recordOutput
 	_, err := e.runWithTimeout(ctx, transcoder, e.buildPipeline(transcoder, line, plans, request.Threads), input, writers)

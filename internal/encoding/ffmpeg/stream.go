@@ -71,7 +71,7 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 		}
 		plans, writers = append(plans, plan), append(writers, func(frame media.Sample) error { return s.writeOutput(index, frame) })
 	}
-	writers = line.addThumbnail(writers, request.WriteThumbnail)
+	writers = line.addThumbnail(writers, request.WriteThumbnail, first)
 	pipeline := e.buildPipeline(s.runner, line, plans, request.Threads)
 	for index, output := range request.Outputs {
 		if request.FollowsKeyframes {

@@ -77,6 +77,39 @@ func TestThumbnailHasTheSourcesColors(t *testing.T) {
 	}
 }
 
+func encodeThumbnail(t *testing.T, sourceArguments string) (media.Format, []byte) {
+	source := runFFmpeg(t, nil, "-f lavfi -i "+sourceArguments+" -frames:v 2 -c:v libx264 -preset ultrafast -f mpegts -")
+	request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 300_000})
+	var thumbnail []byte
+	request.WriteThumbnail = func(file []byte) { thumbnail = file }
+	_, err := newEncoder(t).Encode(t.Context(), request)
+	require.NoError(t, err)
+	require.NoError(t, encoder.ValidateThumbnail(request.Info.Format, thumbnail))
+	return request.Info.Format, thumbnail
+}
+
+func TestThumbnailHasTheDisplayAspectRatio(t *testing.T) {
+	t.Parallel()
+	for source, expected := range map[string]string{
+		"480x360,setsar=4/3": "480x270", "720x576,setdar=16/9": "480x270", "720x480,setdar=4/3": "360x270", "160x90,setsar=2": "160x46", "160x90,setsar=1/4": "40x90",
+	} {
+		_, thumbnail := encodeThumbnail(t, "color=s="+source)
+		config, err := jpeg.DecodeConfig(bytes.NewReader(thumbnail))
+		require.NoError(t, err)
+		require.Equal(t, expected, fmt.Sprint(config.Width, "x", config.Height), source)
+	}
+}
+
+func TestThumbnailOfAWideGamutSourceIsSRGB(t *testing.T) {
+	t.Parallel()
+	// The Y, Cb and Cr of the sRGB color c83214 in 10 bits, with a white of 203 cd/m².
+	for transfer, values := range map[string]string{"smpte2084": "369:444:590", "arib-std-b67": "359:408:676", "bt2020-10": "402:406:673"} {
+		format, thumbnail := encodeThumbnail(t, "color=s=128x72,format=yuv420p10le,geq="+values+" -color_primaries bt2020 -colorspace bt2020nc -color_trc "+transfer)
+		actual := decodeCenterColor(t, format, thumbnail)
+		require.InDeltaSlice(t, []uint8{0xc8, 0x32, 0x14}, []uint8{actual.R, actual.G, actual.B}, 12, transfer)
+	}
+}
+
 // BenchmarkThumbnail times the encode of a 1080p60 segment's last frames, so that the thumbnail's cost is not lost in the noise.
 func BenchmarkThumbnail(b *testing.B) {
 	source := runFFmpeg(b, nil, "-f lavfi -i testsrc2=s=1920x1080:r=60,noise=alls=20 -frames:v 2 -c:v libx264 -preset veryfast -b:v 6M -f mpegts -")

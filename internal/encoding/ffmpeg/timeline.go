@@ -122,7 +122,8 @@ func (t *track) findKeyframe(rank int) (keyframe int) {
 // in presentation order times stepTicks, so that FFmpeg meets no wrap, jitter or variable frame rate.
 // A frame with a PTS between those is only decoded.
 type timeline struct {
-	hasThumbnail bool // See addThumbnail.
+	hasThumbnail                    bool // See addThumbnail.
+	thumbnailWidth, thumbnailHeight int
 
 	format media.Format
 	frames media.FrameRange

@@ -10,8 +10,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// jitterBlockCount is the number of consecutive blocks that must show a gap or an overlap, since timestamps may jitter.
-const jitterBlockCount = 8
+const (
+	// jitterBlockCount is the number of consecutive blocks that must show a gap or an overlap, since timestamps may jitter.
+	jitterBlockCount = 8
+	// maxLagTicks is how late overlapping sound may play before a block is left out. Viewers notice about three times as much.
+	maxLagTicks = media.TicksPerSecond / 25
+)
 
 // buildAudioTracks returns one track with all sound, because browsers play only the first and keep its first configuration.
 // A further track has the frames of each configuration that cannot be converted whole.
@@ -51,7 +55,7 @@ func buildAudioTrack(blocks []aac.Block, startPTS int64) *track {
 			gap := getPosition(later) - result.end - int64(distance)*aac.BlockSize
 			minGap, maxGap = min(minGap, gap), max(maxGap, gap)
 		}
-		if maxGap <= -aac.BlockSize {
+		if maxGap <= -max(aac.BlockSize, rate*maxLagTicks/media.TicksPerSecond) {
 			continue
 		}
 		for ; minGap >= aac.BlockSize*3/4; minGap -= aac.BlockSize {

@@ -35,14 +35,18 @@ func Join(segments []Segment) ([]byte, error) {
 	return output.Bytes(), nil
 }
 
-// payloadFunc returns the size of a video frame in the file, and the function that returns its bytes.
-type payloadFunc func(frame media.Sample) (size uint32, getPayload func() ([]byte, error))
+// payloadFunc returns the size of a video frame in the file, and the function that returns its bytes. index counts
+// the frames of all segments, and is -1 for a generated one.
+type payloadFunc func(frame media.Sample, index int) (size uint32, getPayload func() ([]byte, error))
 
-// buildFile reads only the first maxHeaderSize bytes of a slice, except through describePayload.
+// buildFile reads only the start of a slice (see cutHeader), except through describePayload.
 func buildFile(segments []Segment, describePayload payloadFunc) (*file, error) {
 	video, audio, endPTS := joinSamples(segments)
 	if len(video) == 0 {
 		return nil, errors.New("segments have no video frame")
+	}
+	if last := len(audio) - 1; last >= 0 && audio[last].PTS > endPTS+aac.MaxAudioGap { // The last picture is a still.
+		endPTS = audio[last].PTS + aac.GetAudioTicks(audio[last].Data)
 	}
 	startPTS := slices.MinFunc(video, media.ComparePTS).PTS
 	videoTrack, err := buildVideoTrack(video, startPTS, endPTS, describePayload)
@@ -65,7 +69,7 @@ func joinSamples(segments []Segment) (video, audio []media.Sample, nextPTS int64
 		}
 		firstDTS := segment.Video[0].DTS
 		offset = media.UnwrapTimestamp(firstDTS+offset, nextDTS) - firstDTS
-		if len(video) == 0 || segment.Discontinuity || firstDTS+offset <= video[len(video)-1].DTS {
+		if len(video) == 0 || segment.Discontinuity || firstDTS+offset < video[len(video)-1].DTS {
 			offset = max(nextDTS-firstDTS, nextPTS-slices.MinFunc(segment.Video, media.ComparePTS).PTS)
 			if len(audio) > 0 && len(segment.Audio) > 0 { // The audio track absorbs an overlap of less than a frame.
 				last := audio[len(audio)-1]
@@ -100,9 +104,12 @@ func getUnitType(unit []byte) h264syntax.NALUType { return h264syntax.NALUType(u
 // frameEncoder reuses one buffer. The writer has consumed a payload when it asks for the next one.
 type frameEncoder struct{ payload []byte }
 
-func (e *frameEncoder) describePayload(frame media.Sample) (size uint32, getPayload func() ([]byte, error)) {
+func (e *frameEncoder) describePayload(frame media.Sample, _ int) (size uint32, getPayload func() ([]byte, error)) {
+	return e.describeUnits(splitUnits(frame.Data))
+}
+
+func (e *frameEncoder) describeUnits(units [][]byte) (size uint32, getPayload func() ([]byte, error)) {
 	const lengthSize = 4
-	units := splitUnits(frame.Data)
 	for _, unit := range units {
 		size += uint32(lengthSize + len(unit))
 	}

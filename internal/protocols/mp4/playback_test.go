@@ -16,7 +16,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
+
+const openGOPOptions = "open-gop=1:b-adapt=0:bframes=3:keyint=14:scenecut=0"
 
 // encodeSegment returns 2 s whose sound is a tone from 1 s on.
 func encodeSegment(t *testing.T, options string) Segment {
@@ -67,7 +70,7 @@ func TestFirstAudioTrackHasAllSoundInSync(t *testing.T) {
 
 func TestFileThatStartsAtARecoveryPointShowsOnlyCorrectPictures(t *testing.T) {
 	t.Parallel()
-	for options, syncCount := range map[string]int{"open-gop=1:b-adapt=0:bframes=3:keyint=14:scenecut=0": 4, "intra-refresh=1:bframes=0:keyint=14:scenecut=0": 1} {
+	for _, options := range []string{openGOPOptions, "intra-refresh=1:bframes=0:keyint=14:scenecut=0"} {
 		segment := encodeSegment(t, "-x264-params "+options)
 		expected := mpegtstest.DecodePictures(t, mpegts.Mux(nil, segment.Stream), "-i -")
 		var parser h264.PictureParser
@@ -82,7 +85,44 @@ func TestFileThatStartsAtARecoveryPointShowsOnlyCorrectPictures(t *testing.T) {
 			require.EqualValues(t, min(1, index)*(frameCount-len(actual)+index)*3000, picture.PTS, "%s: picture %d", options, index)
 		}
 		require.EqualValues(t, frameCount*3000, movie.Trak.Tkhd.Duration, options)
-		require.GreaterOrEqual(t, len(movie.Trak.Mdia.Minf.Stbl.Stss.SampleNumber), syncCount, options)
+	}
+}
+
+// decodeStrictly fails at a missing reference frame, as Chromium does.
+func decodeStrictly(t *testing.T, path string, startSeconds float64) []mpegtstest.Picture {
+	return mpegtstest.DecodePictures(t, nil, fmt.Sprint("-err_detect explode -noaccurate_seek -ss ", startSeconds, " -i ", path))
+}
+
+func TestSeekStartsAtTheLastRecoveryPointThatDecodes(t *testing.T) {
+	t.Parallel()
+	const recoveryPoint = "\x00\x00\x01\x06\x06\x01\xc4\x80"
+	segment := encodeSegment(t, "-vf negate=enable=gte(n\\,45) -x264-params bframes=0:ref=1:min-keyint=100:scenecut=90") // Frame 45 is an I-frame.
+	segment.Video[45].Data = append([]byte(recoveryPoint), h264.TrimDelimiter(segment.Video[45].Data)...)
+	path, _ := saveFile(t, segment)
+	require.EqualValues(t, 45*3000, decodeStrictly(t, path, 1.9)[0].PTS)
+	path, _ = saveFile(t, encodeSegment(t, "-x264-params "+openGOPOptions))
+	require.NotEmpty(t, decodeStrictly(t, path, 1.9))
+}
+
+func TestSeekInAnOpenGOPWithBFramesStartsNearItsTarget(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "seek starts at tick 0", func(t *testing.T) {
+		path, _ := saveFile(t, encodeSegment(t, "-x264-params "+openGOPOptions))
+		pts := decodeStrictly(t, path, 1.9)[0].PTS
+		require.Greater(t, pts, int64(media.TicksPerSecond), "seek starts at tick %d", pts)
+	})
+}
+
+func TestDecodingRestartsAfterALoss(t *testing.T) {
+	t.Parallel()
+	segment := encodeSegment(t, "-x264-params "+openGOPOptions)
+	expected := mpegtstest.DecodePictures(t, mpegts.Mux(nil, segment.Stream), "-i -")
+	var parser h264.PictureParser
+	segment.Video = slices.Delete(segment.Video, 5, slices.IndexFunc(segment.Video, func(frame media.Sample) bool { return parser.Parse(frame.Data).IsRecoveryPoint }))
+	path, _ := saveFile(t, segment)
+	actual := decodeStrictly(t, path, 0)
+	for index := 15; index < len(expected); index++ {
+		require.Equal(t, mpegtstest.Picture{PTS: int64(index) * 3000, Hash: expected[index].Hash}, actual[len(actual)-len(expected)+index])
 	}
 }
 

@@ -18,9 +18,7 @@ const maxDescriptionCount = 1000
 
 func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayload payloadFunc) (*track, error) {
 	frameTicks := max(1, h264.EstimateFrameTicks(frames))
-	if !frames[0].IsKeyframe {
-		frames = hideRecovery(frames, startPTS, frameTicks)
-	}
+	frames, sourceIndexes := restartDecoding(frames, frameTicks)
 	for index := len(frames) - 1; index >= 0; index-- {
 		if frames[index].DTS = min(frames[index].DTS, frames[index].PTS); index+1 < len(frames) {
 			frames[index].DTS = min(frames[index].DTS, frames[index+1].DTS-1)
@@ -31,8 +29,9 @@ func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayl
 	descriptionIDs, descriptionID := map[string]uint32{}, uint32(1)
 	for index, frame := range frames {
 		picture := parser.Parse(frame.Data)
-		// With intra refresh, a seek to a recovery point would show wrong pictures. Players would skip the IDR picture for a recovery point at startPTS.
-		isSync := index == 0 || frame.IsKeyframe || picture.IsRecoveryPoint && !picture.StartsRefresh() && frame.PTS > startPTS
+		// Chromium ends playback with an error if a seek meets a missing reference frame. FFmpeg would skip the IDR picture for a sync sample at startPTS.
+		isSync := index == 0 || frame.IsKeyframe || picture.IsRecoveryPoint && !picture.StartsRefresh() && frame.PTS > startPTS &&
+			parser.Parameters.IsComplete() && !h264.NeedsEarlierFrames(frames[index:], &parser.Parameters)
 		if format, err := parser.Parameters.GetFormat(); err == nil && (isSync || len(descriptionIDs) == 0) {
 			parameterSets := parser.Parameters.AppendActive(nil)
 			if descriptionIDs[string(parameterSets)] == 0 && len(descriptionIDs) < maxDescriptionCount {
@@ -48,7 +47,7 @@ func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayl
 		if index+1 < len(frames) {
 			duration = frames[index+1].DTS - frame.DTS
 		}
-		size, getPayload := describePayload(frame)
+		size, getPayload := describePayload(frame, sourceIndexes[index])
 		result.samples = append(result.samples, sample{
 			duration: uint32(duration), ptsOffset: int32(frame.PTS - frame.DTS), isSync: isSync, descriptionID: descriptionID, size: size, getPayload: getPayload,
 		})
@@ -59,9 +58,28 @@ func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayl
 	return result, nil
 }
 
-// hideRecovery takes frames that start without an IDR picture, which browsers need, and prepends one. That and the pictures
-// that lack a reference move before startPTS, where players decode but do not show them. The first correct picture fills their time.
-func hideRecovery(frames []media.Sample, startPTS, frameTicks int64) []media.Sample {
+// restartDecoding gives browsers the IDR picture that they need at the start and after a loss. sourceIndexes has the
+// index in frames of each result, or -1 for a generated one.
+func restartDecoding(frames []media.Sample, frameTicks int64) (result []media.Sample, sourceIndexes []int) {
+	nextIndex := 0
+	for _, run := range h264.SplitAtLosses(frames) {
+		count := len(run)
+		if !run[0].IsKeyframe {
+			run = hideRecovery(run, frameTicks)
+		}
+		result, sourceIndexes = append(result, run...), append(sourceIndexes, slices.Repeat([]int{-1}, len(run)-count)...)
+		for range count {
+			sourceIndexes, nextIndex = append(sourceIndexes, nextIndex), nextIndex+1
+		}
+		frameTicks = 1 // The edit list hides only the start. A picture of one tick is too short to be displayed.
+	}
+	return result, sourceIndexes
+}
+
+// hideRecovery prepends an IDR picture to frames. That and the pictures that lack a reference move before the
+// first PTS, frameTicks apart. The first correct picture fills their time.
+func hideRecovery(frames []media.Sample, frameTicks int64) []media.Sample {
+	startPTS := slices.MinFunc(frames, media.ComparePTS).PTS
 	var parser h264.PictureParser
 	var pictures []h264.Picture
 	for _, frame := range frames {

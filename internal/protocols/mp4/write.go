@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
@@ -27,19 +28,19 @@ var ErrNoFile = errors.New("segments give no MP4 file")
 func Write(output io.Writer, segmentCount int, readSegment func(index int) (Segment, error)) error {
 	type location struct {
 		segmentIndex, frameIndex int
-		size                     uint32
+		omittedSize              uint32
 	}
 	var encoder frameEncoder
-	segments, locations := make([]Segment, segmentCount), map[*byte]location{} // By the start of a frame's headers.
+	var locations []location
+	segments := make([]Segment, segmentCount)
 	for segmentIndex := range segments {
 		segment, err := readSegment(segmentIndex)
 		if err != nil {
 			return err
 		}
 		for frameIndex, frame := range segment.Video {
-			size, _ := encoder.describePayload(frame)
-			headers := copyHeaders(frame.Data)
-			segment.Video[frameIndex].Data, locations[&headers[0]] = headers, location{segmentIndex, frameIndex, size}
+			headers, omittedSize := copyHeaders(frame.Data)
+			segment.Video[frameIndex].Data, locations = headers, append(locations, location{segmentIndex, frameIndex, omittedSize})
 		}
 		for index, frame := range segment.Audio {
 			segment.Audio[index].Data = bytes.Clone(frame.Data) // It may share its memory with the video.
@@ -48,7 +49,7 @@ func Write(output io.Writer, segmentCount int, readSegment func(index int) (Segm
 	}
 	var current Segment
 	currentIndex := -1
-	readPayload := func(l location) (payload []byte, err error) {
+	readPayload := func(l location, headers []byte, expectedSize uint32) (payload []byte, err error) {
 		if l.segmentIndex != currentIndex {
 			if current, err = readSegment(l.segmentIndex); err != nil {
 				return nil, err
@@ -56,17 +57,19 @@ func Write(output io.Writer, segmentCount int, readSegment func(index int) (Segm
 			currentIndex = l.segmentIndex
 		}
 		if l.frameIndex < len(current.Video) {
-			if size, getPayload := encoder.describePayload(current.Video[l.frameIndex]); size == l.size {
+			if size, getPayload := encoder.describeUnits(restoreUnits(headers, current.Video[l.frameIndex].Data)); size == expectedSize {
 				return getPayload()
 			}
 		}
 		return nil, fmt.Errorf("segment %d has changed since its first read", l.segmentIndex)
 	}
-	joined, err := buildFile(segments, func(frame media.Sample) (uint32, func() ([]byte, error)) {
-		if l, isStored := locations[&frame.Data[0]]; isStored {
-			return l.size, func() ([]byte, error) { return readPayload(l) }
+	joined, err := buildFile(segments, func(frame media.Sample, index int) (uint32, func() ([]byte, error)) {
+		size, getPayload := encoder.describePayload(frame, index)
+		if index < 0 {
+			return size, getPayload
 		}
-		return encoder.describePayload(frame)
+		size += locations[index].omittedSize
+		return size, func() ([]byte, error) { return readPayload(locations[index], frame.Data, size) }
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoFile, err)
@@ -74,14 +77,38 @@ func Write(output io.Writer, segmentCount int, readSegment func(index int) (Segm
 	return joined.write(output)
 }
 
-// copyHeaders returns an access unit, which is never empty, with at most maxHeaderSize bytes of each slice.
-func copyHeaders(accessUnit []byte) []byte {
-	headers := []byte{0}
-	for _, unit := range splitUnits(accessUnit) {
-		if getUnitType(unit) <= h264syntax.NALUTypeIDR || getUnitType(unit) == h264syntax.NALUTypeFillerData {
-			unit = unit[:min(len(unit), maxHeaderSize)]
+func hasBulkData(unit []byte) bool {
+	return getUnitType(unit) <= h264syntax.NALUTypeIDR || getUnitType(unit) == h264syntax.NALUTypeFillerData
+}
+
+// cutHeader divides bulk data after maxHeaderSize bytes and a byte above 3, where emulation prevention does not depend on the header.
+func cutHeader(unit []byte) (header, rest []byte) {
+	size := len(unit)
+	if hasBulkData(unit) {
+		for size = min(size, maxHeaderSize); size < len(unit) && unit[size-1] <= 3; {
+			size++
 		}
-		headers = append(append(headers, h264.ShortStartCode...), unit...)
 	}
-	return headers
+	return unit[:size], unit[size:]
+}
+
+// copyHeaders returns an access unit with only the header of each unit.
+func copyHeaders(accessUnit []byte) (headers []byte, omittedSize uint32) {
+	for _, unit := range splitUnits(accessUnit) {
+		header, rest := cutHeader(unit)
+		headers, omittedSize = append(append(headers, h264.ShortStartCode...), header...), omittedSize+uint32(len(rest))
+	}
+	return headers, omittedSize
+}
+
+// restoreUnits completes a result of copyHeaders from its accessUnit. h264.PrependIDR may have changed the headers.
+func restoreUnits(headers, accessUnit []byte) [][]byte {
+	units, originals := splitUnits(headers), slices.DeleteFunc(splitUnits(accessUnit), func(unit []byte) bool { return !hasBulkData(unit) })
+	for index, unit := range units {
+		if hasBulkData(unit) && len(originals) > 0 {
+			_, rest := cutHeader(originals[0])
+			units[index], originals = slices.Concat(unit, rest), originals[1:]
+		}
+	}
+	return units
 }

@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
 func TestWriteGivesTheFileOfJoin(t *testing.T) {
 	var sources [][]byte
-	for _, settings := range []string{"keyint=15:open-gop=1:slices=2", "keyint=10:intra-refresh=1"} {
+	for _, settings := range []string{"keyint=15:open-gop=1:slices=2", "keyint=10:intra-refresh=1:bframes=0:repeat-headers=1"} {
 		sources = append(sources, mpegtstest.RunFFmpeg(t, nil,
 			"-f lavfi -i testsrc2=r=30:s=320x180:d=1 -f lavfi -i sine=d=1 -c:v libx264 -preset veryfast -x264-params "+settings+" -c:a aac -f mpegts -"))
 	}
@@ -21,6 +22,7 @@ func TestWriteGivesTheFileOfJoin(t *testing.T) {
 			stream, err := mpegts.Demux(sources[1-index])
 			if index == 0 {
 				stream.Video = stream.Video[skippedCount:]
+				require.True(t, h264.HasParameterSet(stream.Video[0]))
 			}
 			return Segment{stream, true}, err
 		}
