@@ -93,9 +93,9 @@ func (c *testCluster) startServer(t testing.TB, index int) {
 	})
 }
 
-func (c *testCluster) countCopies(id channel.ID) (count int) {
+func (c *testCluster) countCopies() (count int) {
 	for _, s := range c.stores {
-		count += min(1, len(s.getLocal(id).File))
+		count += min(1, len(s.getLocal(1).File))
 	}
 	return count
 }
@@ -124,7 +124,7 @@ func TestOnlyTheNewestPictureOfTheLiveBroadcastIsRead(t *testing.T) {
 		require.NoError(t, c.stores[0].Write(t.Context(), newPicture(1, 5)))
 		require.NoError(t, c.stores[1].Write(t.Context(), newPicture(1, 4)))
 		c.requirePicture(t, 5)
-		require.Equal(t, holderCount, c.countCopies(1))
+		require.Equal(t, holderCount, c.countCopies())
 
 		requireNone(channel.Channel{ID: 1, BanEndRevision: 106}, "after a ban")
 		c.update(func() { c.live[1] = channel.LiveState{FirstSequence: 6} })
@@ -132,7 +132,7 @@ func TestOnlyTheNewestPictureOfTheLiveBroadcastIsRead(t *testing.T) {
 		c.update(func() { delete(c.live, 1) })
 		requireNone(channel.Channel{ID: 1}, "offline")
 		time.Sleep(offlineTimeout + 2*sweepInterval)
-		require.Zero(t, c.countCopies(1))
+		require.Zero(t, c.countCopies())
 	})
 }
 
@@ -165,7 +165,7 @@ func TestLastPictureSurvivesARollingRestartAndMovesFromADrainingServer(t *testin
 			c.update(func() { c.servers[index].State = cluster.StateDraining })
 			time.Sleep(refreshInterval + 2*sweepInterval)
 			require.Empty(t, c.stores[index].getLocal(1).File)
-			require.Equal(t, holderCount, c.countCopies(1))
+			require.Equal(t, holderCount, c.countCopies())
 			c.update(func() { c.servers[index].State = cluster.StateServing })
 			c.requirePicture(t, 1)
 		}
@@ -189,7 +189,7 @@ func TestLastPictureSurvivesRestartsThatWaitOnlyForTheCount(t *testing.T) {
 				time.Sleep(sweepInterval + time.Millisecond)
 			}
 			require.Zero(t, c.countUnderReplicated())
-			require.Equal(t, holderCount, c.countCopies(1))
+			require.Equal(t, holderCount, c.countCopies())
 		}
 	})
 }
