@@ -73,7 +73,7 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 	// Only the owner knows of a broadcast that has just been admitted, so it decides for both servers.
 	return s.router.AdmitBroadcast(ctx, admission.Request{
 		Channel: target.ID, Priority: target.Priority, SegmentSize: segmentSize, IngestRefusal: s.admission.GetIngestRefusal(target.Priority),
-		HasLowLatency: cmp.Or(target.LatencyMode, s.config.LatencyMode) == channel.LatencyLow,
+		HasLowLatency: cmp.Or(target.LatencyMode, s.getLatencyMode()) == channel.LatencyLow,
 	})
 }
 

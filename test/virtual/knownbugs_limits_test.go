@@ -19,8 +19,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive/bucket/s3test"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
-	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -128,23 +126,4 @@ func countAdmittedStarts(c *Cluster, channelCount int) int {
 	}
 	publishers.Wait()
 	return int(admittedCount.Load())
-}
-
-// Admission reserves the cost of the configuration's latency_mode, not that of the setting in effect.
-func TestAdmissionFollowsTheLatencySetting(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, `the setting admits \d+ broadcasts`, func(t *testing.T) {
-		const channelCount = 200
-		admittedCounts := map[channel.LatencyMode]int{}
-		for _, configured := range []channel.LatencyMode{channel.LatencyLow, channel.LatencyStandard} {
-			Test(t, Options{Configure: func(c *config.Config) { c.LatencyMode, c.Limits.Utilization = configured, 0.0015 }}, func(_ *testing.T, c *Cluster) {
-				updateSettings(c, registry.Settings{"latency_mode": "low"})
-				time.Sleep(10 * time.Second)
-				admittedCounts[configured] = countAdmittedStarts(c, channelCount)
-			})
-		}
-		expected, actual := admittedCounts[channel.LatencyLow], admittedCounts[channel.LatencyStandard]
-		require.Positive(t, expected)
-		require.Less(t, actual, 2*expected, "the setting admits %d broadcasts, and the same value in the configuration %d", actual, expected)
-	})
 }

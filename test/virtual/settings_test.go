@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -79,4 +81,20 @@ func TestPromisesHoldWhileSettingsChange(t *testing.T) {
 		updateSettings(c, registry.Settings{"commit_interval": "default", "retention": "1h"})
 		r.RequirePromises()
 	})
+}
+
+func TestAdmissionFollowsTheLatencySetting(t *testing.T) {
+	t.Parallel()
+	const channelCount = 200
+	admittedCounts := map[channel.LatencyMode]int{}
+	for _, configured := range []channel.LatencyMode{channel.LatencyLow, channel.LatencyStandard} {
+		Test(t, Options{Configure: func(c *config.Config) { c.LatencyMode, c.Limits.Utilization = configured, 0.0015 }}, func(_ *testing.T, c *Cluster) {
+			updateSettings(c, registry.Settings{"latency_mode": "low"})
+			time.Sleep(10 * time.Second)
+			admittedCounts[configured] = countAdmittedStarts(c, channelCount)
+		})
+	}
+	expected, actual := admittedCounts[channel.LatencyLow], admittedCounts[channel.LatencyStandard]
+	require.Positive(t, expected)
+	require.Less(t, actual, 2*expected, "the setting admits %d broadcasts, and the same value in the configuration %d", actual, expected)
 }

@@ -1,6 +1,10 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
 
 // accountAttempt reports an attempt's slot time when it ends. The worker's claim counts only up to the time that this server has seen.
 func (s *Scheduler) accountAttempt(a *attempt) {
@@ -25,6 +29,19 @@ func (s *Scheduler) accountAttempt(a *attempt) {
 func (s *Scheduler) accountStreamPart(st *stream, busyTime time.Duration) {
 	seconds := min(busyTime, s.now-st.startedAt-st.busyTime).Seconds()
 	s.accountSlotTime(st.worker, float64(st.Threads)*seconds/max(1, st.worker.getSharing()), true)
+}
+
+// accountCancelledStream discards the time in which a stream had an undelivered part, until its worker fell silent.
+func (s *Scheduler) accountCancelledStream(st *stream) {
+	f, end := st.feed, s.now
+	if st.nextIndex >= len(f.Parts) {
+		return
+	}
+	if st.worker.liveness != responsive {
+		end -= s.leaseClock - st.worker.renewedAt
+	}
+	savedAt := min(f.fedAt, f.Deadlines[st.nextIndex]-job.PartResultTimeout-f.Extension)
+	s.accountSlotTime(st.worker, float64(st.Threads)*(end-max(st.deliveredAt, savedAt)).Seconds()/st.worker.getSharing(), false)
 }
 
 func (s *Scheduler) accountSlotTime(w *worker, seconds float64, isUsed bool) {

@@ -205,6 +205,7 @@ func (s *Scheduler) loseStream(st *stream) {
 
 func (s *Scheduler) cancelStream(st *stream) {
 	if st.needed != 0 {
+		s.accountCancelledStream(st)
 		s.actions = append(s.actions, Action{Kind: ActionCancelStream, Worker: st.worker.id, Stream: st.Stream})
 	}
 	s.removeStream(st)

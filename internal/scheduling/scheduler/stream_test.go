@@ -167,3 +167,15 @@ func TestPartThatOnlyThePreviousOwnerHadIsLeasedAgain(t *testing.T) {
 	f.FeedSegment(f.time, f.feed)
 	f.requireStart(f.advance(TickInterval), job.LowestRendition, 0)
 }
+
+func TestLostStreamCountsAsDiscardedSlotTime(t *testing.T) {
+	f := newStreamFixture(t, 1, 0.2)
+	secondsByUse := map[bool]float64{}
+	f.onSlotTime = func(_ WorkerID, seconds float64, isUsed bool) { secondsByUse[isUsed] += seconds }
+	started := f.requireStart(f.savePart(), 0b1, 0)
+	f.streamParts(started.Stream, 2)
+	f.advance(time.Second)
+	f.FailStream(f.time, started.Stream.ID, FailureWorker)
+	require.InDelta(t, 0.3, secondsByUse[true], 0.01)
+	require.InDelta(t, 1, secondsByUse[false], 0.01)
+}
