@@ -464,7 +464,10 @@ paths:
       tags: [ingest]
       summary: Get the timestamp from which a new broadcast should continue
       security: [{streamKey: []}]
+      parameters:
+        - {name: uploading, in: query, description: "The name of the live broadcast, whose next segment is on a slow link to another server. That keeps its turn for 3 s.", schema: {type: string}}
       responses:
+        "204": {description: The answer with `uploading`.}
         "200":
           description: The end of the channel's playlists.
           headers:

@@ -46,16 +46,21 @@ func newReportingService(t *testing.T) (*Service, chan []timeline.Report) {
 func TestOnlyLateUploadsAreReportedAndShareOneCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, reports := newReportingService(t)
-		for id, duration := range map[channel.ID]time.Duration{1: 400 * time.Millisecond, 2: 2200 * time.Millisecond, 3: 2200 * time.Millisecond} {
+		for id, duration := range map[channel.ID]time.Duration{1: 400 * time.Millisecond, 2: 2200 * time.Millisecond} {
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()
 			service.watchUpload(ctx, id, timeline.Source{Broadcast: "live", Index: 1}, new(watchedBody))
 		}
 		reader, writer := io.Pipe()
 		defer writer.Close()
-		silent := &watchedBody{Reader: reader}
+		silent := &watchedBody{Reader: reader, measureSilence: func() (time.Duration, bool) { return time.Minute, true }}
 		go func() { _, _ = io.ReadAll(silent) }()
 		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), 2200*time.Millisecond)
+		defer cancel()
+		arriving := &watchedBody{measureSilence: func() (time.Duration, bool) { return 0, true }}
+		arriving.stepCount.Store(1)
+		service.watchUpload(ctx, 3, timeline.Source{Broadcast: "live", Index: 1}, arriving)
 		service.watchUpload(t.Context(), 4, timeline.Source{Broadcast: "silent", Index: 1}, silent)
 		time.Sleep(time.Minute)
 		require.Len(t, reports, 4)

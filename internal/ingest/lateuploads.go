@@ -29,12 +29,19 @@ type lateUploads struct {
 type watchedBody struct {
 	io.Reader
 	stepCount atomic.Uint32 // It is odd during a read.
+	// measureSilence asks the kernel, because one read may wait for many packets.
+	measureSilence func() (silence time.Duration, isKnown bool)
 }
 
 func (b *watchedBody) Read(buffer []byte) (int, error) {
 	b.stepCount.Add(1)
 	defer b.stepCount.Add(1)
 	return b.Reader.Read(buffer)
+}
+
+func (b *watchedBody) hasRecentData() bool {
+	silence, isKnown := b.measureSilence()
+	return isKnown && silence < lateUploadInterval
 }
 
 // watchUpload reports a segment periodically until ctx ends, except while its client sends nothing.
@@ -44,7 +51,7 @@ func (s *Service) watchUpload(ctx context.Context, id channel.ID, source timelin
 		if ctx.Err() != nil {
 			return
 		}
-		if count := body.stepCount.Load(); count%2 == 0 || count != previousCount {
+		if count := body.stepCount.Load(); count%2 == 0 || count != previousCount || body.hasRecentData() {
 			s.reportLateUpload(id, &source)
 		}
 		s.watchUpload(ctx, id, source, body)
@@ -52,9 +59,12 @@ func (s *Service) watchUpload(ctx context.Context, id channel.ID, source timelin
 }
 
 func (s *Service) reportLateUpload(id channel.ID, source *timeline.Source) {
-	if source.Index == 0 { // It has no turn to keep.
-		return
+	if source.Index > 0 { // Index 0 has no turn to keep.
+		s.reportLateBroadcast(id, source.Broadcast)
 	}
+}
+
+func (s *Service) reportLateBroadcast(id channel.ID, broadcast string) {
 	late := &s.lateUploads
 	late.mutex.Lock()
 	defer late.mutex.Unlock()
@@ -62,7 +72,7 @@ func (s *Service) reportLateUpload(id channel.ID, source *timeline.Source) {
 		late.broadcasts = map[channel.ID]string{}
 		time.AfterFunc(timing.Poll, s.sendLateUploads)
 	}
-	late.broadcasts[id] = source.Broadcast
+	late.broadcasts[id] = broadcast
 }
 
 // sendLateUploads makes one call to each owner.

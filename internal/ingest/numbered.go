@@ -92,7 +92,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	defer cancel()
 	var receipt timeline.Receipt
 	err = s.receiveUpload(w, r, p.channel.ID, func(body spool.Body) (err error) {
-		watched := &watchedBody{Reader: body.Reader}
+		watched := &watchedBody{Reader: body.Reader, measureSilence: func() (time.Duration, bool) { return socket.MeasureSilence(r) }}
 		body.Reader = watched
 		s.watchUpload(ctx, p.channel.ID, u.source, watched)
 		if u.isChunk() {

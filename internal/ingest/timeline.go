@@ -127,6 +127,14 @@ func (q *queuedSegment) shiftTimestamps(totalTicks int64) {
 
 // getTimeline serves publishers of numbered segments, whose timestamps are stored unchanged.
 func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publisher) error {
+	if broadcast := r.URL.Query().Get("uploading"); broadcast != "" {
+		if err := channel.ValidateName("broadcast", broadcast); err != nil {
+			return newInputError(err)
+		}
+		s.reportLateBroadcast(p.channel.ID, broadcast)
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
 	var revision int64 // A new one, so that no two successive answers have the same, on any servers.
 	var description timeline.Description
 	group, ctx := errgroup.WithContext(r.Context())

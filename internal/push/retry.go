@@ -71,6 +71,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 
 	hedgePeriodEnd := time.Now().Add(max(minHedgePeriod, 2*p.latency))
 	var lastFailure error
+	var noticeTime time.Time
 	hedgeRetryDelay := minHedgeRetryDelay
 	attemptCount, nextServer, retryDelay := 0, p.serverIndex, minRetryDelay
 	var newest *bodyReader // Of the latest attempt, while it runs.
@@ -92,6 +93,10 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				}
 			}
 			timer.Reset(delay)
+			if hasProgress && p.needsUploadNotice(newest, noticeTime) && running[nextServer] == nil {
+				noticeTime = time.Now()
+				go p.sendUploadNotice(ctx, p.options.Servers[nextServer])
+			}
 			if len(running) == serverCount || hasProgress && !p.trial.isDue(newest) {
 				continue
 			}

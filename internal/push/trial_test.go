@@ -96,3 +96,30 @@ func TestOnlyURLWithAUsualDelayGetsOneUploadPerSegment(t *testing.T) {
 		require.Equal(t, []int{1, 1, 1}, attemptCounts[1:])
 	})
 }
+
+// noticeLog records the notices, and passes the uploads on.
+type noticeLog struct {
+	slowLinks
+	urls chan string
+}
+
+func (l *noticeLog) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		l.urls <- r.URL.String()
+	}
+	return l.slowLinks.RoundTrip(r)
+}
+
+func TestSlowUploadIsAnnouncedThroughAnotherServer(t *testing.T) {
+	for byteTime, expectedCount := range map[time.Duration]int{5 * time.Millisecond: 0, 15 * time.Millisecond: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			log := &noticeLog{slowLinks: slowLinks{getByteTime: func(string, int64) time.Duration { return byteTime }}, urls: make(chan string, 10)}
+			broadcast, _ := newPublisher(t, log)
+			measureUploads(t, broadcast, 2)
+			require.Len(t, log.urls, expectedCount)
+			if expectedCount > 0 {
+				require.Regexp(t, `^http://b/v1/ingest/\w+\?uploading=\w+$`, <-log.urls)
+			}
+		})
+	}
+}

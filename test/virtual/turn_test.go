@@ -182,3 +182,18 @@ func TestFilesBeyondTheStandbyLimitWaitInOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestNoticeOfAnUploadKeepsTheTurn(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+		c := numberedClient{cluster, createChannel(cluster, "news")}
+		require.Equal(t, http.StatusCreated, c.uploadSegment(c.Servers[0], "live", 0, "", ""))
+		time.Sleep(5 * time.Second)
+		status, _ := c.sendRequest(t.Context(), c.Servers[1], http.MethodGet, "?uploading=live", "")
+		require.Equal(t, http.StatusNoContent, status)
+		for _, expected := range []int{http.StatusServiceUnavailable, http.StatusCreated} {
+			time.Sleep(2 * time.Second)
+			require.Equal(t, expected, c.uploadSegment(c.Servers[2], "standby", 0, "", ""))
+		}
+	})
+}
