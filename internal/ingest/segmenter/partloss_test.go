@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // encodeVideo returns frameCount frames of x264 at 30 fps, with a keyframe every 2 s.
@@ -126,4 +127,21 @@ func TestPartsOfSlowVideoWithBFramesStayWithinTheirTarget(t *testing.T) {
 			})
 		}
 	}
+}
+
+// See journal/bugs/part-exceeds-its-target.md.
+func TestPartsOfSlowVideoHaveTheLeastDurationThatHLSRequires(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "duration of part", func(t *testing.T) {
+		checked := newCheckedSegmenter(t)
+		require.NoError(t, checked.writeVideo(0, 270, 60))
+		for dts := int64(9 * second); dts < 12*second; dts += second / 3 {
+			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(dts, dts, false, 20)))
+		}
+		require.NoError(t, checked.Flush())
+		parts := checked.segments[2].Parts
+		for index, part := range parts[:len(parts)-1] {
+			require.GreaterOrEqual(t, part.Duration, media.PartTargetDuration*85/100, "duration of part %d", index)
+		}
+	})
 }
