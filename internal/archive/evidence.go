@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -36,6 +37,7 @@ func (s *Service) saveEvidenceMP4(ctx context.Context, item *catalog.Item) error
 	_, size := (&selection{Playlist: *playlist}).sumEntries()
 	isLarge, hasTag := size > s.options.MaxClipBytes, s.options.Format.GetVersion() >= recording.HistoryVersion
 	if isLarge && !hasTag || size > mp4.MaxSourceSize {
+		s.reportMissingMP4(item, playlist.Entries, fmt.Errorf("source of %d bytes is too large", size))
 		return nil
 	}
 	size = min(size, s.options.MaxClipBytes)
@@ -97,6 +99,8 @@ func (s *Service) saveChunkedMP4(ctx context.Context, x *index, entries []record
 	})
 	if err == nil {
 		err = output.flushChunk()
+	} else if errors.Is(err, mp4.ErrNoFile) {
+		s.reportMissingMP4(x.item, entries, err)
 	}
 	x.item.MP4ChunkedSize = output.size
 	return err

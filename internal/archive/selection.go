@@ -170,8 +170,15 @@ func (s *Service) buildMP4(item *catalog.Item, entries []recording.Entry, stream
 	}
 	file, err := mp4.Join(streams)
 	if err != nil {
-		s.options.Logger.Debug("item has no MP4 file", "id", item.ID.String(), "error", err)
+		s.reportMissingMP4(item, entries, err)
 		return nil
 	}
 	return file
+}
+
+// reportMissingMP4 logs why entries give no file, unless they are synthetic.
+func (s *Service) reportMissingMP4(item *catalog.Item, entries []recording.Entry, err error) {
+	if slices.ContainsFunc(entries, func(entry recording.Entry) bool { return !entry.IsOpaque && !entry.IsLost() }) {
+		s.options.Logger.Warn("item has no MP4 file", "channel", item.ChannelName, "id", item.ID.String(), "error", err)
+	}
 }
