@@ -1472,7 +1472,7 @@ components:
         signed: {type: boolean, description: "Viewers need a playback token, because the channel is signed or was when this was saved. Absent if false."}
         recording: {type: string, description: The recording that a clip was cut from.}
         playlist_url: {type: string, description: "Absent for evidence. While recording, it is the rewindable live stream."}
-        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic or has over 4 GB. That of evidence needs an admin token. If the sample rate or channel count changes, each has its own audio track, the newest first."}
+        mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic or has over 4 GB. That of evidence needs an admin token. Its sound has the highest sample rate and channel count of the source."}
         export_url: {type: string, description: "The source as MPEG-TS, for admins."}
     Backup:
       type: object
@@ -1698,7 +1698,7 @@ components:
         shard_count: {type: integer}
         worker_count: {type: integer}
         publisher_count: {type: integer, description: Connected continuous streams.}
-        under_replicated: {type: integer, description: "Objects that lack copies in two hosts and zones, on servers that are not draining."}
+        under_replicated: {type: integer, description: "Objects and thumbnails that lack copies in two hosts and zones, on servers that are not draining."}
         segment_prefix: {type: string, description: Starts the names of the segments that an edge cache should fetch from this server.}
         disk_failing: {type: boolean}
         bottleneck: {type: string, enum: [cpu, disk_or_link], description: Present while requests queue for this resource of the server.}
