@@ -28,7 +28,7 @@ const (
 	markerRecordKey     = "v1/bucket"
 	markerRecordVersion = 5
 	markerContent       = "Sparecast writes to and purges this archive only while this file exists.\n"
-	// sampleItemCount of the newest items decide whether a location without the marker is the cluster's archive.
+	// sampleItemCount of the newest items that are not in the spool decide whether a location without the marker is the cluster's archive.
 	sampleItemCount = 9
 )
 
@@ -148,7 +148,10 @@ func (s *storage) sampleItems(ctx context.Context, items []*catalog.Item) (archi
 		return item.State != catalog.StateReady || !slices.ContainsFunc(item.Pages, isStored)
 	})
 	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(b.WrittenAt, a.WrittenAt) })
-	for _, item := range items[:min(len(items), sampleItemCount)] {
+	for _, item := range items {
+		if archivedCount+missingCount == sampleItemCount {
+			break
+		}
 		key := formatPageKey(item, item.Pages[slices.IndexFunc(item.Pages, isStored)].Checksum)
 		if s.spool.Check(ctx, key) == nil { // It is asked first, because a file may move to the bucket meanwhile.
 			continue

@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/bucket"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
+	"github.com/pocket-arena/sparecast/internal/archive/spool"
 )
 
 // startStorage returns the storage of another process of f's cluster. An empty directory means no archive.url.
@@ -100,4 +101,21 @@ func TestUnmountDuringAPurgeKeepsTheItem(t *testing.T) {
 	require.ErrorIs(t, f.purgeItem(t.Context(), f.catalog.FindItem(1)), errWrongArchive)
 	mount()
 	require.NoError(t, f.purgeItem(t.Context(), f.catalog.FindItem(1)))
+}
+
+func TestSpooledItemsDoNotMakeAnUnmountedDirectoryTheArchive(t *testing.T) {
+	f := newFixture(t)
+	f.addUnmarkedItem()
+	require.NoError(t, f.catalog.Confirm(t.Context()))
+	f.quota.Bytes = 1 << 20
+	for id := range recording.ID(sampleItemCount) {
+		item := *f.catalog.FindItem(1)
+		item.ID, item.WrittenAt = 2+id, 1
+		require.NoError(t, f.catalog.CreateItem(t.Context(), item))
+		require.Error(t, f.options.Spool.Put(t.Context(), formatPageKey(&item, 7), []byte("page"), spool.ClassIndex), "only this server has a spool")
+	}
+	s, mount := f.startStorage(f.directory), unmountDirectory(t, f.directory)
+	require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive)
+	mount()
+	require.NoError(t, s.verifyArchive(t.Context()))
 }

@@ -139,19 +139,11 @@ func TestSegmentAfterADeletionStartsAnotherRecording(t *testing.T) {
 
 func TestRecordingContinuesUnderAnotherIDAfterARecovery(t *testing.T) {
 	t.Parallel()
-	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+	testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
 		a.setRecord(true)
 		finish := a.startBroadcast("first", 8)
 		time.Sleep(15 * time.Second)
-		owner := a.findOwner()
-		owner.LosePower()
-		for _, s := range a.Servers {
-			if s != owner {
-				_, _, err := s.Metadata.Commit(t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: kv.LatestRecoveryKey, Value: []byte("1")}}})
-				require.NoError(t, err)
-				break
-			}
-		}
+		a.simulateRecovery()
 		finish()
 		items := a.waitUntilReady(catalog.KindRecording, 2)
 		a.requireSources(items[1], a.saved[:3])
@@ -217,4 +209,35 @@ func TestShortBanEndsAStreamAndKeepsItsLastParts(t *testing.T) {
 		evidence := a.waitUntilReady(catalog.KindEvidence, 1)[0]
 		require.True(t, strings.Contains(a.exportSource(evidence.ID), lastPart), "evidence of %v s lacks the last listed part", evidence.DurationSeconds)
 	})
+}
+
+// simulateRecovery makes the successor of the channel's owner find a recovery of the metadata store.
+func (a *archiveCluster) simulateRecovery() {
+	owner := a.findOwner()
+	owner.LosePower()
+	survivor := a.Servers[slices.IndexFunc(a.Servers, func(s *Server) bool { return s != owner })]
+	_, _, err := survivor.Metadata.Commit(a.t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: kv.LatestRecoveryKey, Value: []byte("1")}}})
+	require.NoError(a.t, err)
+}
+
+func TestBanKeepsEvidenceWhenItsChannelIsDeletedAndRecreated(t *testing.T) {
+	t.Parallel()
+	for _, recreationCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(recreationCount), func(t *testing.T) {
+			t.Parallel()
+			testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+				a.publishSegments("first", 3)
+				a.setBan(true)
+				for range recreationCount {
+					require.NoError(t, a.Admin.DeleteChannel(t.Context(), "news"))
+					createChannel(a.Cluster, "news")
+				}
+				time.Sleep(10 * time.Second)
+				entries, _, err := a.Servers[0].Metadata.List(t.Context(), "v1/archive/items/")
+				require.NoError(t, err)
+				require.Len(t, entries, 1)
+				require.True(t, strings.Join(a.saved, "") == a.exportSource(strings.TrimPrefix(entries[0].Key, "v1/archive/items/")), "export has other bytes")
+			})
+		})
+	}
 }

@@ -91,6 +91,8 @@ func (i *Item) CodeFields(c *wire.Codec) {
 		wire.Fixed(c, &i.MP4Tag)
 		wire.Int(c, &i.MP4ChunkedSize)
 		wire.Bool(c, &i.IsDeletedByRequest)
+	} else if c.IsDecoding() { // Version 4 does not store the cause of a deletion.
+		i.IsDeletedByRequest = i.Kind == KindEvidence && i.DeletedAt != 0
 	}
 }
 

@@ -74,6 +74,11 @@ func (c *situation) isBeingWritten(file *localFile) bool {
 	return file.writerServers == c.servers && time.Since(file.storedAt) < writeGrace
 }
 
+// awaitsFirstSurvey reports whether nothing casts doubt on a file's write yet. That survey is only due after writeGrace.
+func (c *situation) awaitsFirstSurvey(file *localFile) bool {
+	return file.writerServers == c.servers && file.survey == survey{} && time.Since(file.storedAt) < 2*writeGrace
+}
+
 // CountUnderReplicated returns the number of local files that are not known to be at redundancy.Full on eligible
 // servers, or whose local copy waits for its verification.
 func (s *Spool) CountUnderReplicated() int {
@@ -83,7 +88,8 @@ func (s *Spool) CountUnderReplicated() int {
 	// The scrubber records damage before it counts the copy as done, so it is read first.
 	unverifiedCount, current := s.scrubber.CountUnverified(fileCount), s.getSituation()
 	return max(unverifiedCount, len(s.disk.listFiles(func(file *localFile) bool {
-		return file.damage != nil || (file.survey.servers != current.servers || !file.survey.isComplete) && !current.isBeingWritten(file)
+		isInDoubt := file.survey.servers != current.servers || !file.survey.isComplete
+		return file.damage != nil || isInDoubt && !current.isBeingWritten(file) && !current.awaitsFirstSurvey(file)
 	})))
 }
 

@@ -221,3 +221,14 @@ func TestOneOfConcurrentClaimsIsGranted(t *testing.T) {
 		}
 	})
 }
+
+func TestCompleteWriteNeverCountsAsUnderReplicated(t *testing.T) {
+	testWithServers(t, []string{"", "", ""}, func(t *testing.T, servers []*testServer) {
+		startRepair(t, 0, servers...)
+		time.Sleep(timing.Report / 2)
+		require.NoError(t, servers[0].Put(t.Context(), testKey, testContent, ClassMedia))
+		for start := time.Now(); time.Since(start) < 3*writeGrace; time.Sleep(10 * time.Millisecond) {
+			require.Zero(t, sumUnderReplicated(servers...), "%v after the write", time.Since(start))
+		}
+	})
+}

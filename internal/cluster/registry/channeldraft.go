@@ -92,7 +92,11 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 	case previous.exists():
 		record = *previous
 	case previous != nil:
-		record.marks.PredecessorID = previous.ID
+		if record.marks.PredecessorID = previous.ID; previous.Disabled {
+			record.marks.BannedPredecessorID = previous.ID
+		} else if marks := d.marks.getDrafted(d, settings.Name); marks != nil {
+			record.marks.BannedPredecessorID = marks.BannedPredecessorID
+		}
 		d.deleteTombstone(previous)
 	}
 	record.ChannelSettings, record.versionStamp = settings, stamp

@@ -12,6 +12,9 @@ func (r *Registry) FindDeletedChannel(name string) (id channel.ID, isFound bool)
 
 // IsDeletedDuringBan reports, from memory, whether a channel was disabled when it was deleted.
 func (r *Registry) IsDeletedDuringBan(name string, id channel.ID) bool {
-	record := r.mirror.channels.get(name)
-	return record != nil && record.ID == id && !record.exists() && record.Disabled
+	if record := r.mirror.channels.get(name); record != nil && record.ID == id {
+		return !record.exists() && record.Disabled
+	}
+	marks := r.mirror.marks.get(name) // The mirror has them before the successor's record.
+	return marks != nil && marks.BannedPredecessorID == id
 }
