@@ -88,7 +88,7 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 			isChannelDeleted[item.Channel] = isDeleted
 		}
 		switch ref := (ItemRef{ID: item.ID, ChannelName: item.ChannelName}); {
-		case isDeleted || item.DeletedAt != 0 || item.State == catalog.StatePurging:
+		case isDeleted || item.DeletedAt != 0: // Not an expired recording, whose clips outlast it.
 			if isDeleted && isListedForAdmins(item, true) {
 				ref.Evidence = item
 			}

@@ -88,7 +88,7 @@ func (s *Service) CheckBackup(ctx context.Context, backup Backup) error {
 	case slices.Contains(isFound, true):
 		return nil
 	case err != nil:
-		return fmt.Errorf("nothing was restored, because the archive cannot be read: %w", err)
+		return fmt.Errorf("the archive cannot be read: %w", err)
 	}
 	return fmt.Errorf("%w: the archive lacks the backup's newest %d recordings and clips, such as %s/; correct archive.url, or pass on_conflict=skip if they were purged",
 		ErrConflict, len(items), items[0].GetDirectory())
@@ -105,6 +105,10 @@ func computeInheritedOrder(item *catalog.Item) int64 {
 
 // holdInheritedItems precedes each write of a restore that could lead to a purge.
 func (s *Service) holdInheritedItems(ctx context.Context) error {
+	if s.options.Format.GetVersion() < catalog.PurgeStateVersion { // That format also drops fields of the items.
+		return fmt.Errorf("%w: restored recordings need format version %d, because an earlier release would purge them; upgrade every server first",
+			ErrConflict, catalog.PurgeStateVersion)
+	}
 	_, err := s.catalog.EditPurgeState(ctx, func(state *catalog.PurgeState) { state.AwaitsReplacement = true })
 	return err
 }
@@ -115,9 +119,7 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 	if err := s.catalog.Confirm(ctx); err != nil {
 		return result, err
 	}
-	if err := s.restoreDeletions(ctx, backup.Deleted); err != nil {
-		return result, err
-	}
+	deletionErr := s.restoreDeletions(ctx, backup.Deleted) // An unreachable archive must not prevent what hides existing items.
 	for _, ref := range backup.Unfinished {
 		if s.catalog.FindItem(ref.ID) == nil {
 			result.Unfinished++
@@ -157,7 +159,7 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 			missing = append(missing, item)
 		}
 	}
-	if err := s.storeRestoredItems(ctx, merged, false); err != nil {
+	if err := cmp.Or(s.storeRestoredItems(ctx, merged, false), s.hideClips(ctx, options.ChannelIDs), deletionErr); err != nil {
 		return result, err
 	}
 	result.Merged = len(merged)
@@ -166,6 +168,7 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 		var found []*catalog.Item
 		for index, item := range chunk {
 			if isFound[index] {
+				s.inheritHiding(item)
 				found = append(found, item)
 			}
 		}
@@ -175,6 +178,35 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 		result.Created, result.WithoutFiles = result.Created+len(found), result.WithoutFiles+len(chunk)-len(found)
 	}
 	return result, nil
+}
+
+// inheritHiding hides a clip if the catalog has its recording as withdrawn or deleted, and reports whether that has changed it.
+// A restore deletes none of the cluster's own items, so those are only withdrawn.
+func (s *Service) inheritHiding(clip *catalog.Item) (isChanged bool) {
+	switch parent := s.catalog.FindItem(clip.Parent); {
+	case parent == nil || clip.DeletedAt != 0:
+	case parent.DeletedAt != 0 && clip.IsInherited():
+		isChanged, clip.DeletedAt = true, parent.DeletedAt
+	case parent.DeletedAt != 0 || parent.IsWithdrawn:
+		isChanged, clip.IsWithdrawn = !clip.IsWithdrawn, true
+	}
+	return isChanged
+}
+
+// hideClips applies inheritHiding to the channels' clips, which the backup that has hidden a recording may lack.
+func (s *Service) hideClips(ctx context.Context, channelIDs map[string]channel.ID) error {
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return err
+	}
+	var ids []recording.ID
+	for _, channelID := range channelIDs {
+		for _, clip := range s.catalog.ListItems(channelID, catalog.KindClip, nil, math.MaxInt, func(clip *catalog.Item) bool { return clip.Parent != 0 }) {
+			if s.inheritHiding(new(*clip)) {
+				ids = append(ids, clip.ID)
+			}
+		}
+	}
+	return s.catalog.EditItems(ctx, catalog.NewItemEdit(s.inheritHiding), ids...)
 }
 
 // mergeItems returns current if saved neither hides it from further viewers nor has further segments, and otherwise a changed copy.
@@ -225,10 +257,7 @@ func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
 		}
 	}
 	slices.Sort(names)
-	directories, err := s.listChannelOrphans(ctx, slices.Compact(names))
-	if err != nil {
-		return err
-	}
+	directories, listErr := s.listChannelOrphans(ctx, slices.Compact(names))
 	slices.Sort(directories)
 	saved := map[recording.ID]ItemRef{}
 	for _, ref := range refs {
@@ -238,12 +267,12 @@ func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
 		}
 	}
 	if len(saved) == 0 {
-		return nil
+		return listErr
 	} else if err := s.holdInheritedItems(ctx); err != nil {
 		return err
 	}
 	now := s.options.Clock.Read(ctx).Latest
-	return s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
+	err := s.catalog.EditItems(ctx, func(id recording.ID, current *catalog.Item) *catalog.Item {
 		ref := saved[id]
 		if !isAffected(current, ref) {
 			return current
@@ -257,4 +286,5 @@ func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
 		}
 		return &deleted
 	}, slices.Collect(maps.Keys(saved))...)
+	return cmp.Or(err, listErr)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // copyBackup returns a backup after a round trip through JSON.
@@ -251,4 +252,96 @@ func TestFilesThatABackupOmitsAreReportedAndKept(t *testing.T) {
 	page, err := restored.ListOrphans(t.Context(), "")
 	require.NoError(t, err)
 	require.Equal(t, OrphanPage{Directories: []string{"news/" + unfinished.String(), "news/" + later.String()}}, page)
+}
+
+// addClip adds a ready clip whose page is in the bucket.
+func (f *fixture) addClip(id, parent recording.ID) {
+	item := catalog.Item{
+		ID: id, Parent: parent, Kind: catalog.KindClip, State: catalog.StateReady, Channel: offlineID, ChannelName: "news", WrittenAt: time.Now().UnixNano(),
+		Pages: []recording.PageRef{{Count: 1, Duration: time.Second, Checksum: 1}},
+	}
+	require.NoError(f.t, f.options.Bucket.Put(f.t.Context(), formatPageKey(&item, 1), []byte("page")))
+	f.addItem(item)
+}
+
+func (f *fixture) isVisible(id recording.ID) bool {
+	_, err := f.findVisibleItem(f.t.Context(), &channel.Channel{ID: offlineID}, id)
+	if err != nil {
+		require.ErrorIs(f.t, err, ErrNotFound)
+	}
+	return err == nil
+}
+
+func (f *fixture) editItem(id recording.ID, change func(*catalog.Item)) {
+	require.NoError(f.t, f.catalog.Confirm(f.t.Context()))
+	revision := f.catalog.FindItem(id).Revision
+	require.NoError(f.t, f.catalog.EditItems(f.t.Context(), catalog.NewItemEdit(func(item *catalog.Item) bool {
+		change(item)
+		return item.Revision == revision
+	}), id))
+}
+
+func TestRestoreHidesTheClipsOfHiddenRecordings(t *testing.T) {
+	const banned, deleted, deletedInCopy, expired, kept recording.ID = 1, 2, 3, 4, 5
+	const ownClipOffset, savedClipOffset = 10, 20
+	original := newFixture(t)
+	for id := banned; id <= kept; id++ {
+		original.addRecording(id, 0)
+	}
+	restored := original.newCopy()
+	restored.restoreBackup(original.copyBackup(), RestoreOptions{})
+	for id := banned; id <= kept; id++ {
+		restored.addClip(ownClipOffset+id, id)
+		if id >= deletedInCopy {
+			original.addClip(savedClipOffset+id, id)
+		}
+	}
+	require.NoError(t, restored.DeleteItem(t.Context(), deletedInCopy.String()))
+	require.NoError(t, original.DeleteItem(t.Context(), deleted.String()))
+	original.editItem(banned, func(item *catalog.Item) { item.IsWithdrawn = true })
+	original.editItem(expired, func(item *catalog.Item) { item.State = catalog.StatePurging })
+	restored.restoreBackup(original.copyBackup(), RestoreOptions{})
+	for id := banned; id <= kept; id++ {
+		require.Equal(t, id >= expired, restored.isVisible(ownClipOffset+id), "own clip of recording %s", id)
+		require.Equal(t, id >= expired, restored.isVisible(savedClipOffset+id), "saved clip of recording %s", id)
+	}
+	require.Zero(t, restored.catalog.FindItem(ownClipOffset+deleted).DeletedAt, "a restore deletes none of the cluster's own items")
+	require.NotZero(t, restored.catalog.FindItem(savedClipOffset+deletedInCopy).DeletedAt)
+}
+
+func TestRestoreInheritsNothingWhileAnEarlierReleaseMayPurge(t *testing.T) {
+	original := newFixture(t)
+	original.addRecording(1, 0)
+	backup, restored := original.copyBackup(), original.newCopy()
+	original.options.Format, restored.options.Format = new(wire.Format), new(wire.Format)
+	require.Equal(t, RestoreResult{Unchanged: 1}, original.restoreBackup(backup, RestoreOptions{}))
+	_, err := restored.RestoreBackup(t.Context(), backup, RestoreOptions{ChannelIDs: map[string]channel.ID{"news": offlineID}})
+	require.ErrorIs(t, err, ErrConflict)
+	require.NoError(t, restored.catalog.Confirm(t.Context()))
+	require.Empty(t, restored.catalog.ListAll())
+	restored.options.Format.Raise(wire.LatestVersion)
+	require.Equal(t, RestoreResult{Created: 1}, restored.restoreBackup(backup, RestoreOptions{}))
+}
+
+type unlistableBucket struct{ bucket.Bucket }
+
+func (unlistableBucket) ListDirectories(context.Context, string) ([]string, error) {
+	return nil, errors.New("no response")
+}
+
+func TestRestoreHidesItemsWhileTheArchiveIsUnreachable(t *testing.T) {
+	const banned, deleted, laterDeleted recording.ID = 1, 2, 3
+	original := newFixture(t)
+	original.addRecording(banned, 0)
+	original.addRecording(deleted, 0)
+	restored := original.newCopy()
+	restored.restoreBackup(original.copyBackup(), RestoreOptions{})
+	original.addRecording(laterDeleted, 0)
+	require.NoError(t, original.markDeleted(t.Context(), deleted, laterDeleted))
+	original.editItem(banned, func(item *catalog.Item) { item.IsWithdrawn = true })
+	restored.options.Bucket = unlistableBucket{restored.options.Bucket}
+	_, err := restored.RestoreBackup(t.Context(), original.copyBackup(), RestoreOptions{ChannelIDs: map[string]channel.ID{"news": offlineID}})
+	require.ErrorContains(t, err, "no response")
+	require.NoError(t, restored.catalog.Confirm(t.Context()))
+	require.False(t, restored.isVisible(banned) || restored.isVisible(deleted))
 }

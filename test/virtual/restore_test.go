@@ -249,3 +249,37 @@ func TestExportEndsWhenItsServerIsPaused(t *testing.T) {
 		require.ErrorContains(t, err, "sent nothing")
 	})
 }
+
+func TestChannelsAreRestoredWhileTheArchiveIsUnreachable(t *testing.T) {
+	t.Parallel()
+	var backup []byte
+	s3 := new(s3test.Memory)
+	testWithBucket(t, Options{}, s3, func(_ *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 1)()
+		a.waitUntilReady(catalog.KindRecording, 1)
+		backup = createBackup(a.Cluster)
+	})
+	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+		s3.IsRefusing.Store(true)
+		_, err := a.restoreIntoEmptyCluster(backup, failOnConflict)
+		require.ErrorContains(t, err, "the channels are restored")
+		require.Empty(t, a.listItems(catalog.KindRecording))
+		s3.IsRefusing.Store(false)
+		result, err := a.Admin.RestoreBackup(t.Context(), backup, registry.RestoreOptions{OnConflict: registry.ConflictFail})
+		require.NoError(t, err)
+		require.Equal(t, registry.RestoreResult{Created: 1}, result.Recordings)
+	})
+}
+
+func TestRestoreSkipsTheInvalidSettingThatAnEarlierReleaseStored(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		result, err := c.Admin.RestoreBackup(t.Context(), []byte(`{"version": 2, "settings": {"encoder.synthetic.decode_cost": "20", "retention": "3m"}}`), failOnConflict)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(result.Warnings, " "), "decode_cost")
+		settings, err := c.Admin.GetSettings(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []any{"retention"}, settings["overridden"])
+	})
+}

@@ -12,6 +12,9 @@ import (
 // purgeStateKey holds a PurgeState as JSON. Earlier releases ignore it.
 const purgeStateKey = keyPrefix + "purge-state"
 
+// PurgeStateVersion is the format version from which every controller obeys the PurgeState.
+const PurgeStateVersion = 5
+
 // PurgeState has what delays purges beyond the items' own times. Its instants are in Unix nanoseconds.
 type PurgeState struct {
 	// Retention is the one that purges apply, or 0 for ever.

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/operations/usage"
 )
 
@@ -17,6 +19,7 @@ const (
 	backupPattern  = "GET /v1/backup"
 	restorePattern = "POST /v1/restore"
 	webhookURLKey  = "webhook.url"
+	decodeCostKey  = "encoder.synthetic.decode_cost"
 )
 
 // catalogBackup lets backupFile embed two types of one name.
@@ -101,15 +104,22 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	options, err := parseRestoreOptions(r)
-	if err == nil && h.archive != nil {
-		if err = h.archive.CheckBackup(ctx, backup.catalogBackup); errors.Is(err, archive.ErrConflict) && options.OnConflict == registry.ConflictSkip {
-			err = nil
-		}
-	}
 	if err != nil {
 		return 0, nil, err
 	}
+	var archiveErr error // It is reported last, because broadcasts need no archive.
+	if h.archive != nil {
+		if err := h.archive.CheckBackup(ctx, backup.catalogBackup); !errors.Is(err, archive.ErrConflict) {
+			archiveErr = err
+		} else if options.OnConflict != registry.ConflictSkip {
+			return 0, nil, err
+		}
+	}
 	var result RestoreResult
+	if cost, err := strconv.ParseFloat(backup.Settings[decodeCostKey], 64); err == nil && !(cost >= 0 && cost <= synthetic.MaxDecodeCost) {
+		delete(backup.Settings, decodeCostKey) // Release 0.4 stored any number, and servers now ignore this one.
+		result.warnIf(true, "The setting %s was not restored: it is %v, expected 0 to %d.", decodeCostKey, cost, synthetic.MaxDecodeCost)
+	}
 	if h.registry.HasOtherSecrets(ctx, backup.Backup) {
 		result.warnIf(len(backup.Channels) > 0, "The backup is from a cluster with other secrets. Unless cluster.secret is the same, every SRT passphrase has changed. "+
 			"To keep them, stop all servers and start them with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
@@ -126,11 +136,11 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	}
 	ladderNames := h.registry.ListOversizedLadders(backup.Backup)
 	result.warnIf(len(ladderNames) > 0, "The lowest rendition of the ladders %q is larger than the default ladder's, and is never shed. 'sparecast ladder put' can reduce it.", ladderNames)
-	if h.archive != nil {
-		err = h.restoreRecordings(ctx, &backup, options, &result)
-	}
-	if err == nil && h.lenders != nil {
+	if h.lenders != nil {
 		err = h.lenders.RestoreBackup(ctx, backup.Usage)
+	}
+	if h.archive != nil {
+		err = cmp.Or(err, h.restoreRecordings(ctx, &backup, options, &result), archiveErr)
 	}
 	if err != nil {
 		return 0, nil, fmt.Errorf("the channels are restored, but not all recordings and usage; a repeated restore continues: %w", err)

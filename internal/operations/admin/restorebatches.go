@@ -92,15 +92,21 @@ func splitBackup(data []byte) (bodies [][]byte, _ error) {
 	}
 	start := 0
 	for _, end := range listBatchEnds(recordings) {
-		channels, origins := map[string]json.RawMessage{}, map[string]string{}
+		channels, origins, playbackIDs := map[string]json.RawMessage{}, map[string]string{}, map[string][]string{}
 		for _, index := range indexes[start:end] {
 			if name := file.Recordings[index].ChannelName; channelsByName[name] != nil {
 				channels[name], origins[name] = channelsByName[name], file.ChannelOrigins[name]
+				if ids := file.PlaybackIDs[name]; ids != nil {
+					playbackIDs[name] = ids
+				}
 			}
 		}
 		batch := newBatch()
 		if file.ChannelOrigins != nil {
 			batch["channel_origins"], _ = json.Marshal(origins) // Strings cannot fail.
+		}
+		if len(playbackIDs) > 0 { // They identify a signed channel in a backup without origins.
+			batch["playback_ids"], _ = json.Marshal(playbackIDs) // Strings cannot fail.
 		}
 		batch["channels"], batch["recordings"], start = encodeList(slices.Collect(maps.Values(channels))), encodeList(recordings[start:end]), end
 		addBody(batch)

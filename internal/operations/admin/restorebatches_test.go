@@ -43,3 +43,20 @@ func TestBatchesOfABackupAreBoundedAndComplete(t *testing.T) {
 	_, err = splitBackup([]byte(strings.Replace(text, `"0000000000000001"`, `"00000000000007d0"`, 1)))
 	require.ErrorContains(t, err, "needs a unique id", "no batch is sent if any is invalid")
 }
+
+func TestEachBatchIdentifiesItsChannels(t *testing.T) {
+	recordings := make([]string, maxBatchLength+1)
+	for index := range recordings {
+		recordings[index] = fmt.Sprintf(`{"id": "%016x", "kind": "clip", "channel": "news", "written_at_ns": "1", "pages": [{"count": 1, "duration_ns": 1}]}`, index+1)
+	}
+	bodies, err := splitBackup(fmt.Appendf(nil, `{"version": 2, "channels": [{"name": "news"}], "channel_origins": {"news": "1"}, "playback_ids": {"news": ["2"]}, "recordings": [%s]}`,
+		strings.Join(recordings, ",")))
+	require.NoError(t, err)
+	require.Len(t, bodies, 2)
+	for _, body := range bodies {
+		var batch backupFile
+		require.NoError(t, json.Unmarshal(body, &batch))
+		require.Equal(t, map[string]string{"news": "1"}, batch.ChannelOrigins)
+		require.Equal(t, map[string][]string{"news": {"2"}}, batch.PlaybackIDs)
+	}
+}
