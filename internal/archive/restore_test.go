@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // copyBackup returns a backup after a round trip through JSON.
@@ -191,6 +192,19 @@ func TestFailedShardOfABannedChannelStopsNoBackup(t *testing.T) {
 	backup := f.copyBackup()
 	require.Len(t, backup.Recordings, 2)
 	require.Equal(t, []string{"news"}, backup.UnverifiedBans)
+}
+
+// Only the shard's log has the windows of a recent ban. Withdrawing all items instead would hide the other broadcasts for good.
+func TestBackupBesideAFailedShardRevealsNoBannedClip(t *testing.T) {
+	knownbug.ExpectFailure(t, "the restored clip is visible", func(t *testing.T) {
+		original := newFixture(t)
+		original.options.Owners = failedOwners{}
+		original.addClip(1, 0)
+		original.editItem(1, func(item *catalog.Item) { item.Channel = bannedID })
+		restored := original.newCopy()
+		restored.restoreBackup(original.copyBackup(), RestoreOptions{})
+		require.False(t, restored.isVisible(1), "the restored clip is visible")
+	})
 }
 
 func TestRestoreRefusesAnotherArchive(t *testing.T) {

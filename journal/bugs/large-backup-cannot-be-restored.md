@@ -10,4 +10,4 @@
 
 **Cost.** A channel with older recordings is written twice.
 
-**Test.** `TestBatchesOfABackupAreBoundedAndComplete`, `TestRestoreSendsManyRecordingsInBatches`.
+**Test.** `TestBatchesOfABackupAreBoundedAndComplete`, `TestRestoreSendsManyRecordingsInBatches`. `TestBatchesOfChannelsAreBounded` is an expected failure.

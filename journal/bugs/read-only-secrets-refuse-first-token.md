@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestEmptiedClusterRefusesARevokedTokenInItsFiles` shows what accepting it would break.
+**Test.** `TestEmptiedClusterRefusesARevokedTokenInItsFiles` shows what accepting it would break. `TestEmptyClusterWithReadOnlySecretsAcceptsItsAdminToken` is an expected failure.

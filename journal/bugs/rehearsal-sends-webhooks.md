@@ -10,4 +10,4 @@
 
 **Cost.** A move to a cluster with new secrets needs the flag. That is a break, but without it the site gets false events, and nothing else tells a move from a rehearsal.
 
-**Test.** `TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook`.
+**Test.** `TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook`. `TestRehearsalWithTheOriginalsSecretsSendsNoWebhook` is an expected failure.

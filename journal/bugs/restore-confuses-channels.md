@@ -12,4 +12,4 @@
 
 **Test.** `TestRestoreKnowsAChannelByItsOrigin`.
 
-The script's interruption was adapted, because an unavailable archive now stops a restore before any change.
+`TestBackupWithoutOriginsOpensNoLaterChannelOfTheName` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** Restoring an older backup after a newer one skips recordings, with a warning. A deletion after the newest backup is lost with the metadata, as any change is. If a banned channel's shard has failed, the backup uses the catalog's marks and names the channel; failing instead would prevent the remedy for that shard.
 
-**Test.** `TestRestoresInAnyOrderRevealNothing`, `TestBackupJustAfterABanHidesTheBannedClip`.
+**Test.** `TestRestoresInAnyOrderRevealNothing`, `TestBackupJustAfterABanHidesTheBannedClip`. `TestBackupBesideAFailedShardRevealsNoBannedClip` is an expected failure.

@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
@@ -73,4 +74,25 @@ func TestEmptiedClusterRefusesARevokedTokenInItsFiles(t *testing.T) {
 			requireStatusEverywhere(c.AdminToken, http.StatusUnauthorized)
 		})
 	}
+}
+
+// The server cannot tell whether the token was revoked before its disk was emptied.
+func TestEmptyClusterWithReadOnlySecretsAcceptsItsAdminToken(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the configured token gets status 401", func(t *testing.T) {
+		serverDirectory := t.TempDir()
+		require.NoError(t, os.Mkdir(filepath.Join(serverDirectory, registry.RevocationsFileName), 0o700)) // Permissions would not stop root.
+		c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) {
+			secret, err := os.ReadFile(configuration.Secrets.AdminTokenFile)
+			require.NoError(t, err)
+			configuration.Secrets.AdminTokenFile = filepath.Join(serverDirectory, "admin.token")
+			require.NoError(t, os.WriteFile(configuration.Secrets.AdminTokenFile, secret, 0o600))
+		})
+		var status int
+		c.waitUntil("the server answers", func() bool {
+			status = c.sendRequestWithToken(http.MethodGet, c.GetURLs()[0]+"/v1/tokens", "", c.AdminToken).status
+			return status != http.StatusServiceUnavailable
+		})
+		require.Equal(t, http.StatusOK, status, "the configured token gets status %d", status)
+	})
 }

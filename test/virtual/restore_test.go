@@ -25,6 +25,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 var failOnConflict = registry.RestoreOptions{OnConflict: registry.ConflictFail, RevivesDeleted: true}
@@ -105,6 +106,30 @@ func TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook(t *testing.T) {
 		require.False(t, hasProblem(a.Cluster, "Restored recordings are kept"))
 		skipTime(a.Cluster, 25*time.Hour)
 		require.Empty(t, s3.ListKeys(recorded.ID))
+	})
+}
+
+// Such a copy sends the same requests as the emptied original, whose webhooks must resume.
+func TestRehearsalWithTheOriginalsSecretsSendsNoWebhook(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the copy has the original's receiver", func(t *testing.T) {
+		secretFile := filepath.Join(t.TempDir(), "secret")
+		require.NoError(t, os.WriteFile(secretFile, []byte("secret-of-both-clusters-0123456789"), 0o600))
+		options := Options{Configure: func(c *config.Config) {
+			c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, secretFile
+		}}
+		var backup []byte
+		Test(t, options, func(_ *testing.T, c *Cluster) {
+			updateSettings(c, registry.Settings{"webhook.url": "http://site.invalid/events"})
+			backup = createBackup(c)
+		})
+		Test(t, options, func(t *testing.T, c *Cluster) {
+			_, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
+			require.NoError(t, err)
+			settings, err := c.Admin.GetSettings(t.Context())
+			require.NoError(t, err)
+			require.NotContains(t, settings["overridden"], "webhook.url", "the copy has the original's receiver")
+		})
 	})
 }
 

@@ -2,11 +2,14 @@ package registry
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestRestoreKnowsAChannelByItsOrigin(t *testing.T) {
@@ -40,6 +43,25 @@ func TestRestoreKnowsAChannelByItsOrigin(t *testing.T) {
 		overwrite.RevivesDeleted = true
 		require.ErrorContains(t, getError(original.Restore(ctx, backup, overwrite)), "deleted and created again")
 		require.ErrorIs(t, getError(original.FindChannelByKey(ctx, oldKey)), channel.ErrInvalidKey)
+	})
+}
+
+// Without origins or a tombstone, the name's next owner looks like the same channel after a rotation of its key.
+func TestBackupWithoutOriginsOpensNoLaterChannelOfTheName(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the deleted channel's key opens its successor", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			a := startServer(t, kvtest.NewStore())
+			oldKey := a.putChannel(t, "news", ChannelUpdate{}).StreamKey
+			backup := a.createBackup(t)
+			backup.ChannelOrigins = nil
+			require.NoError(t, getError(a.DeleteChannel(t.Context(), "news", anyPresent)))
+			time.Sleep(tombstoneLifetime + time.Minute)
+			a.deleteExpiredTombstones(t.Context())
+			a.putChannel(t, "news", ChannelUpdate{Precondition: Precondition{RequiresAbsence: true}})
+			_, _ = a.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictOverwrite}) // It may refuse or skip the channel.
+			require.ErrorIs(t, getError(a.FindChannelByKey(t.Context(), oldKey)), channel.ErrInvalidKey, "the deleted channel's key opens its successor")
+		})
 	})
 }
 
