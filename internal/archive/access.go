@@ -45,7 +45,7 @@ func convertViewerError(err error) error {
 func (s *selection) describeSource() *catalog.Item {
 	source := *s.origin.item
 	if source.ID == 0 {
-		source.FirstRevision = s.origin.Pending[s.FirstSequence-s.origin.FirstSequence].Revision
+		source.FirstRevision = recording.FindFirstRevision(s.origin.Pending[:s.FirstSequence-s.origin.FirstSequence+1])
 	}
 	return &source
 }

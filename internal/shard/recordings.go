@@ -148,7 +148,7 @@ func (m *Manager) proposeRecordings(p *proposal) {
 				state := s.channels[record.Channel]
 				changes := state.recordings.ProposeBoundaries(state.log, record.Sequence, settings.Record, version, createRecordingID)
 				if len(changes) == 0 && version >= recording.HistoryVersion {
-					changes = state.recordings.ProposePublicStart(&record, &settings, createRecordingID)
+					changes = state.recordings.ProposePublicStart(state.log, &record, &settings, createRecordingID)
 				}
 				for _, change := range changes {
 					p.records = append(p.records, change.NewRecord(record.Channel))

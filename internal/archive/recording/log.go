@@ -223,11 +223,11 @@ func (l *Log) startRecording(c *timeline.Channel, change Change) *Recording {
 	case c.IsOffline() || change.Sequence >= c.GetNextSequence():
 		return nil
 	case len(change.segments) > 0:
-		started.Date, started.FirstRevision = change.segments[0].Date, change.segments[0].Revision
+		started.Date, started.FirstRevision = change.segments[0].Date, FindFirstRevision(change.segments[:1])
 	default:
 		started.FirstSequence = max(change.Sequence, getPosition(c).FirstSequence) // The same commit may have trimmed the window.
 		first := c.GetListedEntry(started.FirstSequence, timeline.SourceIndex)
-		started.Date, started.FirstRevision = first.Date, first.Object.Revision
+		started.Date, started.FirstRevision = first.Date, c.FindFirstRevision(started.FirstSequence)
 	}
 	started.Variants = listVariants(c)
 	l.recordings, l.hasRecorded, l.recordedWindow = append(l.recordings, started), true, started.Window

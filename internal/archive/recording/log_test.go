@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -24,6 +25,7 @@ type owner struct {
 	settings    *timeline.Settings
 	timeline    *timeline.Channel
 	log         Log
+	channel     channel.Channel
 	now         time.Duration
 	revision    int64
 	version     byte
@@ -53,7 +55,9 @@ func (o *owner) commit(records []timeline.Record, changes ...Change) {
 	for _, record := range records {
 		if record.Kind == timeline.KindSource {
 			o.expected[record.Sequence] = o.isRecorded
-			changes = append(changes, o.log.ProposeBoundaries(o.timeline, record.Sequence, o.isRecorded, o.version, func() ID { return ID(o.revision + 1) })...)
+			createID := func() ID { return ID(o.revision + 1) }
+			changes = append(changes, o.log.ProposeBoundaries(o.timeline, record.Sequence, o.isRecorded, o.version, createID)...)
+			changes = append(changes, o.log.ProposePublicStart(o.timeline, &record, &o.channel, createID)...)
 		}
 	}
 	for _, change := range changes {

@@ -30,5 +30,23 @@ func (c *Channel) GetCurrentEntry(sequence int64, rendition int) ListedEntry {
 	return listed
 }
 
-// GetSourceRevision returns the Key.Revision of the source of a record of KindSource.
-func (r *Record) GetSourceRevision() int64 { return r.source.Object.Revision }
+// FindFirstRevision returns the lowest Key.Revision of a segment's source and of the preroll that its fallback contains.
+func (c *Channel) FindFirstRevision(sequence int64) int64 {
+	return c.findFirstRevision(c.findSegment(sequence))
+}
+
+// PredictFirstRevision is FindFirstRevision for a proposed record of KindSource.
+func (c *Channel) PredictFirstRevision(r *Record) int64 {
+	if len(c.segments) == 0 {
+		return r.source.Object.Revision
+	}
+	return c.findFirstRevision(&segment{sourceRecord: *r.source, sequence: c.GetNextSequence()})
+}
+
+func (c *Channel) findFirstRevision(s *segment) int64 {
+	revision := s.Object.Revision
+	for _, ref := range c.listFallbackPreroll(s) {
+		revision = min(revision, ref.Revision)
+	}
+	return revision
+}
