@@ -111,6 +111,20 @@ runWatchCases("watch page's controls", {
     await requireSmoothPlayback(t, viewer, since, broadcaster);
   },
 
+  /** A viewer without a token joins as the channel becomes public, and starts at its first public segment. */
+  async 'becomes-public'({cluster, openPage, startFastCluster}) {
+    await startFastCluster({playback_policy: 'signed', latency_mode: 'low'});
+    cluster.startBroadcaster(await prepareSmallSource());
+    await cluster.waitForSegments(3);
+    const viewer = await openPage('viewer', phone);
+    await viewer.waitForText('This channel is private');
+    await cluster.callAPI('PUT', '/v1/channels/arena', {playback_policy: 'public'}, {'If-Match': '*'});
+    const since = getUnixTime();
+    await viewer.page.reload();
+    await viewer.waitForText(/^Live$/);
+    assert.ok(getUnixTime() - since < 12, `playback began after ${getUnixTime() - since} s, expected at most 12 s`);
+  },
+
   async 'audio-only'({cluster, openPage, startFastCluster}) {
     await startFastCluster();
     await cluster.callAPI('PUT', '/v1/ladders/radio', {renditions: [...ladder, {name: 'sound', audio_only: true}]});

@@ -52,7 +52,11 @@ export class LiveSession extends Stream {
       this.#origin = (this.timeline.findEntry(frag.sn)?.start ?? this.#origin + frag.start) - frag.start;
     });
     this.hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag, part}) => this.#addDownload(frag, part));
-    this.hls.on(Hls.Events.ERROR, (_, {fatal}) => fatal && this.#finish(this.#getSequence() + 1));
+    this.hls.on(Hls.Events.ERROR, (_, {fatal, frag, response}) => {
+      // A public channel also lists the segments that it saved while signed. hls.js would retry one for over 15 s.
+      if (frag && response?.code === 403 && (this.isStarting || video.seeking)) this.#finish(frag.sn + 1);
+      else if (fatal) this.#finish(this.#getSequence() + 1);
+    });
     this.load(channel.masterURL, -1);
   }
 
