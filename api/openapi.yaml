@@ -1504,7 +1504,7 @@ components:
         ladders: {type: array, items: {$ref: "#/components/schemas/Ladder"}}
         playback_ids:
           type: object
-          description: The IDs that each signed channel has had. A restored channel gets a new one, and still accepts these in a playback token's `channel_id`.
+          description: The IDs that each channel with signed media has had. A restored channel gets a new one, and still accepts these in a playback token's `channel_id`.
           additionalProperties: {type: array, maxItems: 8, items: {type: string}}
         channel_origins: {type: object, additionalProperties: {type: string}, description: Identifies each channel across restores and key rotations.}
         archive_retention_days: {type: integer, description: "The value in effect. A restore treats it as a setting if the cluster's is shorter."}

@@ -71,7 +71,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	}
 	s.pending.addRequests(id, 1)
 	defer s.pending.addRequests(id, -1)
-	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID)}
+	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID), MinRevision: p.channel.SignedMedia.GetEndRevision()}
 	var verdict timeline.Verdict
 	if u.source.Index == 0 {
 		if u.isChunk() {

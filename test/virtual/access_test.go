@@ -231,3 +231,46 @@ func TestBroadcastThatBecomesPublicContinuesInAPublicRecording(t *testing.T) {
 		a.requireAccess(http.StatusForbidden, append(signed, recordings[1])...)
 	})
 }
+
+// A server learns of most revisions only from its heartbeats.
+func TestSegmentThatFollowsTheChangeToPublicNeedsNoToken(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.setPolicy(channel.PlaybackSigned)
+		a.updateChannel(registry.ChannelUpdate{PlaybackPolicy: new(channel.PlaybackPublic)})
+		a.startBroadcast("first", 2)()
+		playlist := requireStatusEverywhere(a.Cluster, http.StatusOK, "/hls/news/source/index.m3u8")
+		requireStatusEverywhere(a.Cluster, http.StatusOK, "/hls/news/"+regexp.MustCompile(`segments/.*`).FindString(playlist))
+		a.requireAccess(http.StatusOK, a.waitUntilReady(catalog.KindRecording, 1)...)
+	})
+}
+
+// The second backup is of a channel without signed periods, whose items have the mark.
+func TestTokenOpensSignedRecordingsOfAPublicChannelAfterRestores(t *testing.T) {
+	t.Parallel()
+	var backup []byte
+	var streamKey, playlistPath string
+	s3 := new(s3test.Memory)
+	for count := range 3 {
+		testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+			if count == 0 {
+				a.setRecord(true)
+				a.setPolicy(channel.PlaybackSigned)
+				a.startBroadcast("first", 2)()
+				directory, _ := createPlaybackToken(a.Cluster, "1h")
+				streamKey, playlistPath = a.streamKey, directory+"r~"+a.waitUntilReady(catalog.KindRecording, 1)[0].ID+"/master.m3u8"
+				a.setPolicy(channel.PlaybackPublic)
+			} else {
+				a.updateChannel(registry.ChannelUpdate{StreamKey: &streamKey})
+				_, err := a.Admin.RestoreBackup(t.Context(), backup, registry.RestoreOptions{OnConflict: registry.ConflictOverwrite})
+				require.NoError(t, err)
+				time.Sleep(2 * time.Second)
+			}
+			requireStatusEverywhere(a.Cluster, http.StatusOK, playlistPath)
+			var err error
+			backup, err = a.Admin.CreateBackup(t.Context())
+			require.NoError(t, err)
+		})
+	}
+}

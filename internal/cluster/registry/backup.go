@@ -26,7 +26,7 @@ type Backup struct {
 	SigningKeys []SigningKey `json:"signing_keys,omitempty"`
 	Settings    Settings     `json:"settings,omitempty"`
 	Ladders     []Ladder     `json:"ladders,omitempty"`
-	// PlaybackIDs has, for each signed channel, the values of the claim channel_id that admit to it.
+	// PlaybackIDs has, for each channel with signed media, the values of the claim channel_id that admit to it.
 	PlaybackIDs map[string][]string `json:"playback_ids,omitempty"`
 
 	// The remaining fields need format version 5.

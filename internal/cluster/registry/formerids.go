@@ -24,8 +24,9 @@ func mergeIDs(known, added []string) []string {
 	return merged[max(0, len(merged)-maxFormerIDCount):]
 }
 
+// addPlaybackIDs skips a channel that has no media for tokens to open. A restored one has FormerIDs in place of its signed periods.
 func (b *Backup) addPlaybackIDs(record *channelRecord) {
-	if !record.IsSigned() {
+	if !record.IsSigned() && len(record.policies.Periods) == 0 && len(record.FormerIDs) == 0 {
 		return
 	}
 	if b.PlaybackIDs == nil {
@@ -50,7 +51,7 @@ func (b Backup) validatePlaybackIDs() error {
 // restoreFormerIDs adds the backup's IDs to a record that has the backup's settings, and so its stream key.
 func (s *restoration) restoreFormerIDs(record channelRecord) {
 	isCurrent := func(id string) bool { return id == record.ID.String() }
-	if ids := slices.DeleteFunc(slices.Clone(s.backup.PlaybackIDs[record.Name]), isCurrent); len(ids) > 0 && record.IsSigned() {
+	if ids := slices.DeleteFunc(slices.Clone(s.backup.PlaybackIDs[record.Name]), isCurrent); len(ids) > 0 {
 		record.FormerIDs = mergeIDs(record.FormerIDs, ids)
 		s.channels.putDrafted(s.draft, record.Name, record)
 	}

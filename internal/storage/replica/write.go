@@ -36,6 +36,8 @@ type WriteRequest struct {
 	IsResult  bool
 	// SourceRevision, unless 0, becomes the Key.Revision of a result, which is thus hidden and expires with its source.
 	SourceRevision int64
+	// MinRevision is a committed revision that the caller knows, and that Options.GetRevision may not return yet.
+	MinRevision int64
 	// Validate, if set, can refuse the body before anything is stored. It must not retain data.
 	Validate func(data []byte, checksum uint64) error
 }
@@ -44,7 +46,8 @@ type WriteRequest struct {
 // ErrTruncated, ErrTooLarge, ErrInvalid or ErrUnavailable; only the last can leave unreferenced
 // copies, which expire like any other.
 func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, error) {
-	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: cmp.Or(request.SourceRevision, r.options.GetRevision()), Nonce: rand.Uint64()}}
+	revision := cmp.Or(request.SourceRevision, max(request.MinRevision, r.options.GetRevision()))
+	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: revision, Nonce: rand.Uint64()}}
 	content := request.Content
 	if content == nil {
 		var err error
