@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func newTLSClient(sessions tls.ClientSessionCache) *http.Client {
@@ -64,6 +66,18 @@ func shortenTimeouts(t *testing.T, keywords, rtmpAddress string) func(*exec.Cmd)
 	}
 }
 
+// writeEndlessStream returns the error of a write, which is os.ErrDeadlineExceeded after 20 s.
+func writeEndlessStream(conn net.Conn) error {
+	err := conn.SetDeadline(time.Now().Add(20 * time.Second))
+	if err == nil {
+		_, err = io.WriteString(conn, "POST /v1/ingest/finals HTTP/1.1\r\nHost: balancer\r\nContent-Length: 1000000000000\r\n\r\n")
+	}
+	for chunk := make([]byte, 1<<16); err == nil; {
+		_, err = conn.Write(chunk)
+	}
+	return err
+}
+
 func TestBalancerDisconnectsAStreamWhoseServerReadsNothing(t *testing.T) {
 	t.Parallel()
 	rtmpAddress := reserveAddress(t)
@@ -71,14 +85,25 @@ func TestBalancerDisconnectsAStreamWhoseServerReadsNothing(t *testing.T) {
 	for _, address := range []string{addresses[0], rtmpAddress} {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(t, err)
-		require.NoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
-		_, err = io.WriteString(conn, "POST /v1/ingest/finals HTTP/1.1\r\nHost: balancer\r\nContent-Length: 1000000000000\r\n\r\n")
-		for chunk := make([]byte, 1<<16); err == nil; {
-			_, err = conn.Write(chunk)
-		}
-		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NotErrorIs(t, writeEndlessStream(conn), os.ErrDeadlineExceeded)
 		require.NoError(t, conn.Close())
 	}
+}
+
+// Linux reopens a receive window only once much of the buffer is free, and tcp-ut takes that for a paused server.
+func TestBalancerKeepsAStreamWhoseServerReadsSlowly(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the balancer has disconnected the stream", func(t *testing.T) {
+		addresses := startCustomBalancer(t, func(_ http.ResponseWriter, r *http.Request) {
+			for err := error(nil); err == nil && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, err = io.CopyN(io.Discard, r.Body, 100)
+			}
+		}, shortenTimeouts(t, "tcp-ut", reserveAddress(t)))
+		conn, err := net.Dial("tcp", addresses[0])
+		require.NoError(t, err)
+		defer conn.Close()
+		require.ErrorIs(t, writeEndlessStream(conn), os.ErrDeadlineExceeded, "the balancer has disconnected the stream")
+	})
 }
 
 // The server needs longer for what the sockets' buffers hold.
