@@ -12,7 +12,7 @@ Independent tests found a bug in each step: a short ban was missed, a restart re
 - **Evidence is a recording** without renditions. It shares the uploads, pages, gaps, counters and fencing. It leaves the log after the catalog has marked the banned items.
 - **A reader of an item that is older than the latest lift** asks the owner for the ranges that are pending or in the log, and then reads the catalog. The answer for one lift never changes, so it is cached.
 
-Below format version 5, each owner applies `ChangeBan` only to its memory, with the ID that release 0.4.0 derives. Other replicas ignore its later changes, as for any unknown recording.
+Below format version 5, each owner applies `ChangeBan` only to its memory, with the ID that release 0.4.0 derives. Other replicas ignore its later changes, as for any unknown recording. A successor that finds that ID in the catalog keeps it, also in version 5, and bans nothing further if the evidence is complete.
 
 ## Options
 

@@ -44,6 +44,12 @@ func (r *recorder) markBannedItems(windows recording.WindowRange) error {
 	return err
 }
 
+// findEvidence implements shard.EvidenceFinder.
+func (s *Service) findEvidence(id recording.ID) (exists, isComplete bool) {
+	item := s.catalog.FindItem(id)
+	return item != nil, item != nil && item.State != catalog.StateWriting
+}
+
 // mayBeBanned reports whether a ban of target may cover an item that the catalog does not have as withdrawn.
 func mayBeBanned(item *catalog.Item, target *channel.Channel) bool {
 	return item.Channel == target.ID && item.Kind != catalog.KindEvidence && !item.IsWithdrawn && item.Window >= 0 &&

@@ -37,7 +37,7 @@ func (s *Service) followShards(ctx context.Context) {
 	recorders := map[recorderKey]*recorder{}
 	monotonic.Repeat(ctx, pollInterval, func() {
 		current, recordingCount := make(map[recorderKey]*recorder, len(recorders)), int64(0)
-		for _, work := range s.options.Shards.ListArchiveWork(ctx, s.options.GetLiveRetention(), s.options.IsExpired) {
+		for _, work := range s.options.Shards.ListArchiveWork(ctx, s.options.GetLiveRetention(), s.options.IsExpired, s.findEvidence) {
 			for _, state := range work.Recordings {
 				key := recorderKey{state.ID, work.Epoch}
 				r := recorders[key]
@@ -69,6 +69,8 @@ type recorder struct {
 	queue  *uploadQueue
 	epoch  int64
 	item   catalog.Item
+	// formerIDs is as in recording.Recording.
+	formerIDs []recording.ID
 	// inheritedSequence follows the segments that an earlier owner may have uploaded.
 	inheritedSequence int64
 	uploads           map[int64]*upload // By sequence number.
@@ -100,7 +102,7 @@ func (p *ownPage) isLastOf(state *recording.Recording) bool {
 
 func newRecorder(ctx context.Context, s *Service, group *sync.WaitGroup, queues uploadQueues, work shard.ArchiveWork, state recording.Recording) *recorder {
 	r := &recorder{
-		Service: s, group: group, queue: queues.recordings, epoch: work.Epoch,
+		Service: s, group: group, queue: queues.recordings, epoch: work.Epoch, formerIDs: state.FormerIDs,
 		inheritedSequence: state.GetNextSequence(), pendingSequence: state.GetPendingSequence(), uploads: map[int64]*upload{},
 	}
 	r.pageCopies.pages = map[uint64]*pageCopy{}
@@ -195,11 +197,17 @@ func (r *recorder) submitLostSequence(state *recording.Recording) (isSubmitted b
 	return isSubmitted
 }
 
-func (r *recorder) createItem() (err error) {
-	if r.catalog.FindItem(r.item.ID) == nil {
+func (r *recorder) createItem() error {
+	formerItems, err := r.listFormerItems()
+	if err == nil && r.catalog.FindItem(r.item.ID) == nil {
 		item := r.item
-		item.WrittenAt = r.options.Clock.Read(r.ctx).Latest
+		if item.WrittenAt = r.options.Clock.Read(r.ctx).Latest; len(formerItems) > 0 {
+			item.DeletedAt = formerItems[len(formerItems)-1].DeletedAt
+		}
 		err = r.catalog.CreateItem(r.ctx, item)
+	}
+	if err == nil {
+		err = r.replaceEmptyItems(formerItems)
 	}
 	r.isCreated = err == nil
 	return err

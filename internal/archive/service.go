@@ -48,7 +48,7 @@ var (
 
 // Shards gives access to the recordings of the owned shards.
 type Shards interface {
-	ListArchiveWork(ctx context.Context, retention time.Duration, isExpired func(object.Key) bool) []shard.ArchiveWork
+	ListArchiveWork(ctx context.Context, retention time.Duration, isExpired func(object.Key) bool, findEvidence shard.EvidenceFinder) []shard.ArchiveWork
 	SubmitRecordingChange(id channel.ID, epoch int64, change recording.Change)
 }
 

@@ -32,19 +32,23 @@ type ArchiveWork struct {
 	Recordings  []recording.Recording
 }
 
+// EvidenceFinder says whether the archive's catalog has an item, and whether that is complete.
+type EvidenceFinder func(recording.ID) (exists, isComplete bool)
+
 // ListArchiveWork also submits the bans that the registry has, and removes from the histories what is older than retention.
-func (m *Manager) ListArchiveWork(ctx context.Context, retention time.Duration, isExpired func(object.Key) bool) (works []ArchiveWork) {
+func (m *Manager) ListArchiveWork(ctx context.Context, retention time.Duration, isExpired func(object.Key) bool, findEvidence EvidenceFinder) (works []ArchiveWork) {
 	shards, version := m.listShards(), m.GetFormatVersion()
 	m.confirmRegistry(ctx, shards)
 	windowRevision, segmentRevision := m.getRevisionAt(retention), m.getRevisionAt(max(retention, minHistoryAge))
 	for _, s := range shards {
+		bannedWindows := map[channel.ID]timeline.WindowID{}
 		s.mutex.Lock()
 		for id, state := range s.channels {
 			if state.recordings.HasRecents(state.log) && s.hasCurrentRegistry.Load() {
 				settings, _ := m.getBanSettings(state)
 				cutoffs := recording.Cutoffs{IsExpired: func(revision int64) bool { return isExpired(object.Key{Channel: id, Revision: revision}) }}
-				if version >= recording.MinVersion && state.recordings.HasPendingBan(state.log, &settings) {
-					s.submitRecordingChange(id, recording.Change{Kind: recording.ChangeBan})
+				if window, isPending := state.recordings.FindPendingBanWindow(state.log, &settings); isPending && version >= recording.MinVersion {
+					bannedWindows[id] = window
 				} else {
 					cutoffs.WindowRevision, cutoffs.SegmentRevision = windowRevision, segmentRevision
 				}
@@ -57,8 +61,28 @@ func (m *Manager) ListArchiveWork(ctx context.Context, retention time.Duration, 
 			}
 		}
 		s.mutex.Unlock()
+		for id, window := range bannedWindows {
+			s.submitBan(id, window, findEvidence)
+		}
 	}
 	return works
+}
+
+// deriveEvidenceID returns the ID that evidence has below HistoryVersion, so a successor completes the same item.
+func deriveEvidenceID(id channel.ID, window timeline.WindowID) recording.ID {
+	return recording.ID(max(1, object.ComputeChecksum(fmt.Appendf(nil, "evidence %s %d", id, window))))
+}
+
+// submitBan locks the shard only after findEvidence, which may wait. Below HistoryVersion the log has no ChangeBan, so only
+// the catalog shows that an earlier owner has applied the ban.
+func (s *shard) submitBan(id channel.ID, window timeline.WindowID, findEvidence EvidenceFinder) {
+	ban, evidenceID := recordingChange{channel: id, Change: recording.Change{Kind: recording.ChangeBan}}, deriveEvidenceID(id, window)
+	if exists, isComplete := findEvidence(evidenceID); exists {
+		ban.evidenceID, ban.isEvidenceComplete = evidenceID, isComplete
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queueRecordingChange(ban)
 }
 
 // getBanSettings is Registry.GetChannel, except that a channel that was deleted during a ban stays until that has its evidence.
@@ -100,13 +124,20 @@ func (m *Manager) SubmitRecordingChange(id channel.ID, epoch int64, change recor
 type recordingChange struct {
 	channel channel.ID
 	recording.Change
+	// evidenceID is that of the item that an earlier owner has created for a ChangeBan, or 0.
+	evidenceID         recording.ID
+	isEvidenceComplete bool
 }
 
 func (s *shard) submitRecordingChange(id channel.ID, change recording.Change) {
+	s.queueRecordingChange(recordingChange{channel: id, Change: change})
+}
+
+func (s *shard) queueRecordingChange(change recordingChange) {
 	s.recordingChanges = slices.DeleteFunc(s.recordingChanges, func(c recordingChange) bool {
-		return c.channel == id && c.Recording == change.Recording && c.Kind == change.Kind
+		return c.channel == change.channel && c.Recording == change.Recording && c.Kind == change.Kind
 	})
-	s.recordingChanges = append(s.recordingChanges, recordingChange{id, change})
+	s.recordingChanges = append(s.recordingChanges, change)
 }
 
 // CutRecording returns once the recording of query gets no segment that is saved later.
@@ -165,7 +196,7 @@ func (m *Manager) proposeRecordings(p *proposal) {
 		case state == nil || state.isDeleted:
 		case change.Kind == recording.ChangeBan:
 			if banBytes < maxBanBytes {
-				banBytes += m.proposeBan(p, state)
+				banBytes += m.proposeBan(p, state, &change)
 			}
 		case change.Recording == 0 || state.recordings.FindRecording(change.Recording) != nil:
 			if p.records = append(p.records, change.NewRecord(state.id)); change.IsAnnounced && m.options.EmitsEvents != nil && m.options.EmitsEvents() {
@@ -186,16 +217,19 @@ func (s *shard) proposeRecordingSplits() (records []timeline.Record) {
 }
 
 // proposeBan returns the size of the record that it adds, if any.
-func (m *Manager) proposeBan(p *proposal, state *channelState) (size int) {
+func (m *Manager) proposeBan(p *proposal, state *channelState, submitted *recordingChange) (size int) {
 	settings, _ := m.getBanSettings(state)
 	isLogged := m.GetFormatVersion() >= recording.HistoryVersion
 	change, isDue := state.recordings.ProposeBan(state.log, &settings, func(window timeline.WindowID) recording.ID {
-		if isLogged {
-			return createRecordingID()
+		if id := deriveEvidenceID(state.id, window); !isLogged || id == submitted.evidenceID {
+			return id
 		}
-		// A successor then completes the same item, also one of release 0.4.
-		return recording.ID(max(1, object.ComputeChecksum(fmt.Appendf(nil, "evidence %s %d", state.id, window))))
+		return createRecordingID()
 	})
+	// The ban's items are marked and its files stored already, and a replayed history may have windows that it did not cover.
+	if isDue && submitted.isEvidenceComplete && change.Recording == submitted.evidenceID {
+		change.KeepLastSegment()
+	}
 	switch {
 	case isDue && isLogged:
 		record := change.NewRecord(state.id)

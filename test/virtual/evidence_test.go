@@ -241,3 +241,40 @@ func TestBanKeepsEvidenceWhenItsChannelIsDeletedAndRecreated(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryAtTheStartOfARecordingLeavesOneItemWithItsClips(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.publishSegments("first", 1)
+		a.WaitUntil("the recording is listed", func() bool { return len(a.listItems(catalog.KindRecording)) == 1 })
+		clip := a.createLiveClip()
+		a.simulateRecovery()
+		a.endBroadcast("first")
+		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
+		require.NotEqual(t, clip.Recording, ready.ID, "the recovery preceded the first complete segment")
+		a.requireSources(ready, a.saved)
+		require.Equal(t, ready.ID, a.listItems(catalog.KindClip)[0].Recording)
+	})
+}
+
+func TestRecoveryReturnsNoSegmentOfADeletedRecording(t *testing.T) {
+	t.Parallel()
+	for _, segmentCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(segmentCount), func(t *testing.T) {
+			t.Parallel()
+			testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+				a.setRecord(true)
+				a.publishSegments("first", segmentCount)
+				a.WaitUntil("the recording is listed", func() bool { return len(a.listItems(catalog.KindRecording)) == 1 })
+				require.NoError(t, a.Admin.DeleteRecording(t.Context(), a.listItems(catalog.KindRecording)[0].ID))
+				a.simulateRecovery()
+				a.startBroadcast("second", 3)()
+				time.Sleep(10 * time.Second)
+				items := a.listItems(catalog.KindRecording)
+				require.Len(t, items, 1)
+				a.requireSources(items[0], a.saved[segmentCount:])
+			})
+		})
+	}
+}

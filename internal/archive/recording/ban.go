@@ -67,6 +67,18 @@ func (l *Log) ProposeBan(c *timeline.Channel, settings *channel.Channel, createI
 	return change, true
 }
 
+// FindPendingBanWindow returns the last window of a pending ban.
+func (l *Log) FindPendingBanWindow(c *timeline.Channel, settings *channel.Channel) (window timeline.WindowID, isPending bool) {
+	change, isPending := l.describePendingBan(c, settings)
+	return change.windows.End - 1, isPending
+}
+
+// KeepLastSegment reduces a ChangeBan to its last segment and the window of that.
+func (c *Change) KeepLastSegment() {
+	c.windows.First = c.windows.End - 1
+	c.segments = c.segments[len(c.segments)-1:]
+}
+
 // ApplyBan applies a result of ProposeBan. Below HistoryVersion the log cannot hold that, so each owner calls it instead.
 func (l *Log) ApplyBan(change Change) {
 	for index := range l.recordings {

@@ -160,3 +160,13 @@ func TestUncommittedRenditionFallsBackToTheSourceWithItsPreroll(t *testing.T) {
 	require.Contains(t, committed.LiveNames[1], "~")
 	require.Equal(t, committed, newest)
 }
+
+func TestHistoryStaysBounded(t *testing.T) {
+	var h history
+	const segmentCount = maxHistorySize / 16
+	for sequence := range int64(segmentCount) {
+		h.appendSegment(Segment{Entry: Entry{Tracks: sourceTracks}, Sequence: sequence, LiveNames: []string{"0123456789abcdef.ts"}})
+	}
+	require.InDelta(t, maxHistorySize-50, len(h.segments)*h.segments[0].estimateSourceSize(), 50)
+	require.EqualValues(t, segmentCount-1, h.segments[len(h.segments)-1].Sequence)
+}

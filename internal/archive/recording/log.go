@@ -235,14 +235,16 @@ func (l *Log) startRecording(c *timeline.Channel, change Change) *Recording {
 }
 
 func (l *Log) splitRecording(c *timeline.Channel, r *Recording, nextID ID) {
-	sequence, endSequence, ban := r.GetNextSequence(), r.EndSequence, r.Ban
+	id, sequence, endSequence, ban := r.ID, r.GetNextSequence(), r.EndSequence, r.Ban
 	if sequence == r.FirstSequence {
-		r.ID = nextID
+		r.ID, r.FormerIDs = nextID, append(slices.Clip(r.FormerIDs), id)
 		return
 	}
 	r.EndSequence = sequence
 	if next := l.startRecording(c, Change{Kind: changeSplit, Recording: nextID, Sequence: sequence}); next != nil {
-		next.EndSequence, next.Ban = endSequence, ban
+		if next.EndSequence, next.Ban = endSequence, ban; endSequence != 0 {
+			next.FormerIDs = []ID{id}
+		}
 	}
 }
 

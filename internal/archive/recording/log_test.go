@@ -126,7 +126,7 @@ func (o *owner) archivePendingSegments() {
 
 func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		o := newOwner(t)
+		o, isSplit := newOwner(t), map[ID]bool{}
 		t.Repeat(map[string]func(*rapid.T){
 			"save":      func(*rapid.T) { o.saveSegment() },
 			"reconnect": func(*rapid.T) { o.broadcast, o.index = o.broadcast+1, 0 },
@@ -140,7 +140,11 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 			},
 			"recover": func(*rapid.T) {
 				nextID := ID(o.revision+1) << 32
-				o.commit(nil, o.log.ProposeSplits(func() ID { nextID++; return nextID })...)
+				splits := o.log.ProposeSplits(func() ID { nextID++; return nextID })
+				for _, split := range splits {
+					isSplit[split.Recording] = true
+				}
+				o.commit(nil, splits...)
 			},
 			"take over": func(*rapid.T) { o.takeOver() },
 			"archive":   func(*rapid.T) { o.archivePendingSegments() },
@@ -151,8 +155,9 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 		counts := map[int64]int{}
 		for _, r := range o.finished {
 			require.Greater(t, r.EndSequence, r.FirstSequence)
-			require.True(t, o.expected[r.EndSequence-1] || slices.ContainsFunc(o.finished, func(next Recording) bool { return next.FirstSequence == r.EndSequence }),
-				"recording has a segment from after its stop")
+			// A recovery may split a recording inside its lead.
+			isContinued := isSplit[r.ID] && slices.ContainsFunc(o.finished, func(next Recording) bool { return next.FirstSequence == r.EndSequence })
+			require.True(t, o.expected[r.EndSequence-1] || isContinued, "recording has a segment from after its stop")
 			for sequence := r.FirstSequence; sequence < r.EndSequence; sequence++ {
 				counts[sequence]++
 			}

@@ -38,6 +38,8 @@ type Recording struct {
 	IsEvidence bool
 	// Ban has the windows of the ban that includes Window. It is empty without one.
 	Ban WindowRange
+	// FormerIDs, oldest first, are those of the recordings that all its segments belonged to before recoveries split them off.
+	FormerIDs []ID
 
 	sharesLimit bool // maxChannelPendingSize applies, and not MaxPendingSize.
 }
@@ -59,6 +61,7 @@ func (r *Recording) CodeFields(c *wire.Codec) {
 		r.Ban.codeFields(c)
 		wire.Bool(c, &r.sharesLimit)
 		wire.Int(c, &r.FirstRevision)
+		wire.Slice(c, &r.FormerIDs, func(id *ID, c *wire.Codec) { wire.Fixed(c, id) })
 	}
 }
 
