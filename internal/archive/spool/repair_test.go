@@ -16,6 +16,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 )
 
@@ -230,5 +231,28 @@ func TestCompleteWriteNeverCountsAsUnderReplicated(t *testing.T) {
 		for start := time.Now(); time.Since(start) < 3*writeGrace; time.Sleep(10 * time.Millisecond) {
 			require.Zero(t, sumUnderReplicated(servers...), "%v after the write", time.Since(start))
 		}
+	})
+}
+
+func TestReadOfAWholeCopyNoticesDamageSinceItsVerification(t *testing.T) {
+	testWithServers(t, []string{""}, func(t *testing.T, servers []*testServer) {
+		s := servers[0]
+		s.Spool.disk.getQuota = func() Quota { return Quota{Bytes: 4 * largeFileSize} }
+		for _, size := range []int{streamChunkSize, largeFileSize} {
+			key, content := fmt.Sprint("a/1/", size), append(make([]byte, size), "pattern"...)
+			header := putHeader{contentSize: int64(len(content)), checksum: object.ComputeChecksum(content)}
+			require.NoError(t, s.Spool.disk.writeFile(t.Context(), key, bytes.NewReader(content), header))
+			require.NoError(t, s.ReadLocal(t.Context(), key, func(reader *io.SectionReader) error {
+				readContent := func() (int64, error) { return io.Copy(io.Discard, io.NewSectionReader(reader, 0, reader.Size())) }
+				_, err := readContent()
+				require.NoError(t, err)
+				require.Equal(t, 1, s.disk.Corrupt([]byte("pattern")))
+				readSize, err := readContent()
+				require.ErrorIs(t, err, errCorrupt, "size %d", size)
+				require.Less(t, readSize, reader.Size(), "an upload would be complete")
+				return nil
+			}))
+		}
+		require.EqualValues(t, 2, s.CountCorruptions())
 	})
 }

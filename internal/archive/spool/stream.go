@@ -18,14 +18,14 @@ import (
 const (
 	// streamChunkSize is the memory that one read holds, whatever the file's size.
 	streamChunkSize = 128 << 10
-	// A file is verified before each read. Above largeFileSize, one verification serves the range requests of largeFileValidity.
+	// A file is verified before each read. Above largeFileSize, one verification serves the reads of largeFileValidity.
 	largeFileSize     = 16 << 20
 	largeFileValidity = timing.Housekeeping
 )
 
 var errCorrupt = fmt.Errorf("%w: its copy is corrupt", ErrNotFound)
 
-// streamFile passes use a reader of a verified copy, which use must not retain.
+// streamFile passes use a reader of a verified copy, which use must not retain. A read of the whole content verifies it again.
 func (d *disk) streamFile(ctx context.Context, key string, use func(content *io.SectionReader, checksum uint64) error) error {
 	file, err := d.findFile(key)
 	if err != nil {
@@ -45,12 +45,9 @@ func (d *disk) streamFile(ctx context.Context, key string, use func(content *io.
 // verifyFile reads a whole copy, and records whether it is damaged. That continues after ctx has ended, so a retry finds it done.
 func (d *disk) verifyFile(ctx context.Context, file *localFile) error {
 	result := d.verifications.DoChan(fmt.Sprintf("%p", file), func() (any, error) {
-		return nil, d.readFile(file, func(content *io.SectionReader, checksum uint64) error {
-			hasher := xxh3.New()
-			if _, err := io.Copy(hasher, content); err != nil {
+		return nil, d.readFile(file, func(content *io.SectionReader, _ uint64) error {
+			if _, err := io.Copy(io.Discard, content); err != nil {
 				return err
-			} else if hasher.Sum64() != checksum {
-				return d.recordDamage(file, errCorrupt)
 			}
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
@@ -93,7 +90,7 @@ func (d *disk) openFile(file *localFile) (vfs.File, error) {
 	return d.directory.OpenFile(file.formatName())
 }
 
-// readFile passes use the unverified content, and the checksum in its trailer.
+// readFile passes use the content, as a verifyingReader, and the checksum in its trailer.
 func (d *disk) readFile(file *localFile, use func(content *io.SectionReader, checksum uint64) error) error {
 	if file.size == 0 || file.size%buffer.Alignment != 0 {
 		return d.recordDamage(file, errCorrupt)
@@ -112,11 +109,39 @@ func (d *disk) readFile(file *localFile, use func(content *io.SectionReader, che
 	if _, err := reader.ReadAt(trailer, file.size-trailerSize); err != nil {
 		return err
 	}
-	contentSize := binary.LittleEndian.Uint64(trailer)
-	if contentSize > uint64(file.size-trailerSize) {
+	contentSize, checksum := binary.LittleEndian.Uint64(trailer), binary.LittleEndian.Uint64(trailer[trailerSize/2:])
+	if contentSize > uint64(file.size-trailerSize) || contentSize == 0 && checksum != xxh3.Hash(nil) {
 		return d.recordDamage(file, errCorrupt)
 	}
-	return use(io.NewSectionReader(reader, 0, int64(contentSize)), binary.LittleEndian.Uint64(trailer[trailerSize/2:]))
+	content := &verifyingReader{source: reader, size: int64(contentSize), checksum: checksum, hasher: xxh3.New()}
+	return use(io.NewSectionReader(content, 0, content.size), checksum)
+}
+
+// verifyingReader fails the last of consecutive reads from offset 0 to size if their bytes do not have checksum. So no
+// upload of a corrupt copy completes, whenever it was last verified. It is not safe for concurrent use.
+type verifyingReader struct {
+	source           *chunkReader
+	size, hashedSize int64
+	checksum         uint64
+	hasher           *xxh3.Hasher
+}
+
+// ReadAt requires a range inside the content.
+func (r *verifyingReader) ReadAt(output []byte, offset int64) (int, error) {
+	if offset == 0 {
+		r.hasher.Reset()
+		r.hashedSize = 0
+	}
+	count, err := r.source.ReadAt(output, offset)
+	if err != nil || offset != r.hashedSize {
+		return count, err
+	}
+	_, _ = r.hasher.Write(output) // It never fails.
+	if offset+int64(count) == r.size && r.hasher.Sum64() != r.checksum {
+		return 0, r.source.disk.recordDamage(r.source.file, errCorrupt) // hashedSize stays, so a repeated read fails too.
+	}
+	r.hashedSize += int64(count)
+	return count, nil
 }
 
 // chunkReader makes only aligned reads. It is not safe for concurrent use.
