@@ -15,7 +15,7 @@
 - No marker is recorded, and none of those items lacks its page.
 - The catalog is empty, and the process has just started with another `archive.url` than the recorded one. Only a process that has never found a marker may do that, so two URLs do not alternate during a rolling restart.
 
-Otherwise the server spools, and the status names the file, which an operator may create to accept the location.
+Status 403 [counts as an absence](bugs/denied-absent-key-stops-archive.md) here. Otherwise the server spools, and the status names the file, which an operator may create to accept the location.
 
 **When.** A directory is checked before and after each write, and after each deletion. S3 cannot be unmounted, so it is checked every 10 s, and before a 404, a purge or a restore. Its marker is rewritten every 12 hours, against rules that expire old objects.
 

@@ -92,7 +92,7 @@ func (s *storage) findMarker(ctx context.Context) error {
 		case err != nil:
 			return fmt.Errorf("%w: %w", errNoMetadata, err)
 		case s.bucket == nil && record.key != "":
-			return fmt.Errorf("%w: its archive.url is empty, expected %s", errWrongArchive, record.url)
+			return s.verifyArchiveIsUnused(ctx, record)
 		case s.bucket == nil:
 			return nil
 		}
@@ -116,11 +116,31 @@ func (s *storage) findMarker(ctx context.Context) error {
 	}
 }
 
+// verifyArchiveIsUnused lets an operator remove archive.url once the catalog has only evidence in the spool.
+func (s *storage) verifyArchiveIsUnused(ctx context.Context, record markerRecord) error {
+	if err := s.marker.catalog.Confirm(ctx); err != nil {
+		return fmt.Errorf("%w: %w", errNoMetadata, err)
+	}
+	items := s.marker.catalog.ListAll()
+	if !slices.ContainsFunc(items, func(item *catalog.Item) bool { return item.Kind != catalog.KindEvidence }) {
+		if _, missingCount, err := s.sampleItems(ctx, items); err != nil || missingCount == 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: its archive.url is empty, expected %s until the recordings there are purged", errWrongArchive, record.url)
+}
+
+// mayBeAbsent accepts the errors with which a bucket answers for a file that it lacks.
+func mayBeAbsent(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrDenied)
+}
+
 // selectMarker returns the key of a marker that the bucket has, or was entitled to get.
 func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key string, err error) {
 	key = cmp.Or(record.key, s.marker.candidateKey)
-	if err := s.checkBucket(ctx, key); !errors.Is(err, bucket.ErrNotFound) {
-		return key, err
+	checkErr := s.checkBucket(ctx, key)
+	if !mayBeAbsent(checkErr) {
+		return key, checkErr
 	}
 	if err := s.marker.catalog.Confirm(ctx); err != nil {
 		return "", fmt.Errorf("%w: %w", errNoMetadata, err)
@@ -134,6 +154,8 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 	case record.key == "" && missingCount == 0: // Nothing has been archived yet.
 	case len(items) == 0 && record.url != s.marker.url && s.marker.verifiedKey.Load() == nil: // The operator has changed archive.url.
 		key = s.marker.candidateKey
+	case errors.Is(checkErr, bucket.ErrDenied):
+		return "", checkErr
 	default:
 		return "", fmt.Errorf("%w: %s lacks the file %s. Mount the archive or correct archive.url; "+
 			"to use this location without the earlier recordings, create that file", errWrongArchive, s.marker.url, key)
@@ -159,7 +181,7 @@ func (s *storage) sampleItems(ctx context.Context, items []*catalog.Item) (archi
 		switch err := s.checkBucket(ctx, key); {
 		case err == nil:
 			archivedCount++
-		case errors.Is(err, bucket.ErrNotFound):
+		case mayBeAbsent(err):
 			missingCount++
 		default:
 			return 0, 0, err
@@ -185,19 +207,13 @@ func (s *storage) confirmMarker(ctx context.Context) error {
 
 // checkFile returns nil if the bucket or the spool has a file. The error wraps ErrNotFound only if the cluster has no copy.
 func (s *storage) checkFile(ctx context.Context, key string) error {
-	checkBucket := func() error {
-		if s.bucket == nil {
-			return bucket.ErrNotFound
-		}
-		return s.checkBucket(ctx, key)
-	}
-	if err := checkBucket(); !errors.Is(err, bucket.ErrNotFound) {
+	if err := s.checkBucket(ctx, key); !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	} else if err := s.spool.Check(ctx, key); !errors.Is(err, spool.ErrNotFound) {
 		return err
 	} else if err := s.verifyArchive(ctx); err != nil {
 		return err
-	} else if err := checkBucket(); !errors.Is(err, bucket.ErrNotFound) { // It may have left the spool meanwhile.
+	} else if err := s.checkBucket(ctx, key); !errors.Is(err, bucket.ErrNotFound) { // It may have left the spool meanwhile.
 		return err
 	}
 	return fmt.Errorf("%w: the archive has no file %s", ErrNotFound, key)

@@ -47,6 +47,7 @@ func unmountDirectory(t *testing.T, directory string) (mount func()) {
 func TestUnmountedArchiveTakesNoFileAndDeniesNone(t *testing.T) {
 	f := newFixture(t)
 	running := f.startStorage(f.directory)
+	f.addUnmarkedItem() // An item precedes its files.
 	require.NoError(t, running.putFile(t.Context(), testKey, []byte("segment"), putMode{}))
 	mount := unmountDirectory(t, f.directory)
 	for _, s := range []*storage{running, f.startStorage(f.directory), f.startStorage("")} {
@@ -118,4 +119,21 @@ func TestSpooledItemsDoNotMakeAnUnmountedDirectoryTheArchive(t *testing.T) {
 	require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive)
 	mount()
 	require.NoError(t, s.verifyArchive(t.Context()))
+}
+
+func TestArchiveURLCanBeRemovedUnlessAnItemNeedsTheArchive(t *testing.T) {
+	f := newFixture(t)
+	f.quota.Bytes = 1 << 20
+	require.NoError(t, f.startStorage(f.directory).verifyArchive(t.Context()))
+	withoutURL := f.startStorage("")
+	require.NoError(t, withoutURL.verifyArchive(t.Context()))
+
+	evidence := catalog.Item{ID: 2, Kind: catalog.KindEvidence, State: catalog.StateReady, ChannelName: "news", Pages: []recording.PageRef{{Checksum: 7, Count: 1, Duration: time.Second}}}
+	require.NoError(t, f.catalog.CreateItem(t.Context(), evidence))
+	require.ErrorIs(t, withoutURL.verifyArchive(t.Context()), errWrongArchive, "the evidence is not in the spool")
+	require.Error(t, f.options.Spool.Put(t.Context(), formatPageKey(&evidence, 7), []byte("page"), spool.ClassEvidence), "only this server has a spool")
+	require.NoError(t, withoutURL.verifyArchive(t.Context()))
+
+	require.NoError(t, f.catalog.CreateItem(t.Context(), catalog.Item{ID: 3, Kind: catalog.KindRecording, State: catalog.StateWriting, ChannelName: "news"}))
+	require.ErrorIs(t, withoutURL.verifyArchive(t.Context()), errWrongArchive)
 }

@@ -122,6 +122,9 @@ func selectPutMode(item *catalog.Item, class spool.Class) putMode {
 }
 
 func (s *storage) checkBucket(ctx context.Context, key string) error {
+	if s.bucket == nil {
+		return bucket.ErrNotFound
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.bucket.Check(ctx, key)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/archive/bucket/s3test"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
@@ -64,6 +65,19 @@ func TestSlowUploadIsHedgedAndCompletes(t *testing.T) {
 		require.Empty(t, a.s3.ListKeys("-source.ts"), "the recording has waited %v for the upload", time.Since(start))
 		a.WaitUntil("the spool is empty", func() bool { return a.sumSpoolBytes() == 0 })
 		require.EqualValues(t, 1, a.s3.SegmentPutCount.Load())
+	})
+}
+
+func TestBucketThatDeniesAbsentKeysTakesRecordings(t *testing.T) {
+	t.Parallel()
+	s3 := new(s3test.Memory)
+	s3.DeniesAbsentKeys.Store(true)
+	testWithBucket(t, Options{}, s3, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 1)()
+		a.requireSources(a.waitUntilReady(catalog.KindRecording, 1)[0], a.saved)
+		require.Len(t, s3.ListKeys("-source.ts"), 1)
+		require.Empty(t, a.listProblems())
 	})
 }
 

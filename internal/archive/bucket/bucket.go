@@ -23,6 +23,14 @@ const silenceTimeout = timing.Session
 // ErrNotFound means that the bucket answered, and has no such file.
 var ErrNotFound = errors.New("file is not in the archive")
 
+// ErrDenied matches a refusal with status 403. S3 also gives that for an absent file, unless the credentials may list the bucket.
+var ErrDenied = errors.New("the archive denies access")
+
+// deniedError keeps the server's message.
+type deniedError struct{ error }
+
+func (deniedError) Unwrap() error { return ErrDenied }
+
 // Bucket is safe for concurrent use. A key has the form DIRECTORY/.../NAME.
 type Bucket interface {
 	// Upload returns once the whole file is durable. It times out only without progress. Whatever its result, it does not read content afterward.

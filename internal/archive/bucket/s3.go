@@ -61,13 +61,18 @@ func openS3(location Location, options Options) (Bucket, error) {
 func (b *s3Bucket) getObjectName(key string) string { return path.Join(b.location.Prefix, key) }
 
 func (b *s3Bucket) convertError(operation, key string, err error) error {
-	switch response := minio.ToErrorResponse(err); {
+	response := minio.ToErrorResponse(err)
+	switch {
 	case err == nil:
 		return nil
 	case response.StatusCode == http.StatusNotFound && response.Code == minio.NoSuchKey:
 		return ErrNotFound
 	}
-	return fmt.Errorf("S3 %s %s: %s", operation, key, b.provider.redactText(err.Error()))
+	err = fmt.Errorf("S3 %s %s: %s", operation, key, b.provider.redactText(err.Error()))
+	if response.StatusCode == http.StatusForbidden {
+		return deniedError{err}
+	}
+	return err
 }
 
 func (b *s3Bucket) Put(ctx context.Context, key string, pieces ...[]byte) error {

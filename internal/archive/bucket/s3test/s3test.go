@@ -47,6 +47,8 @@ type Memory struct {
 	IsRefusing atomic.Bool
 	// DeniedKey, if set, is part of the keys or queries whose reads are refused.
 	DeniedKey atomic.Pointer[string]
+	// DeniesAbsentKeys replaces status 404 with 403, as S3 does for credentials that may not list the bucket.
+	DeniesAbsentKeys atomic.Bool
 	// AccessKey, if set, must be in each request's signature.
 	AccessKey atomic.Pointer[string]
 	// FailingPutCount further uploads get status 500. SegmentPutCount counts the uploads of segments that have begun.
@@ -157,7 +159,10 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		m.mutex.Lock()
 		content, exists := m.files[key]
 		m.mutex.Unlock()
-		if !exists {
+		if !exists && m.DeniesAbsentKeys.Load() {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		} else if !exists {
 			w.WriteHeader(http.StatusNotFound)
 			fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
 			return
