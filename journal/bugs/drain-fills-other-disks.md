@@ -10,5 +10,6 @@
 
 **Cost.** A drain whose load does not fit elsewhere may not return. `sparecast_store_disk_bytes` still reaches 99%, since it counts spare and preallocated files.
 With disks that were 81% full, far above what admission accepts, the third copies still filled all three after a minute, with either threshold. One run each, with real servers and disks of 256 MiB.
+A second run of that load refused no write, but kept two disks at 99% for a minute. That case is open: any burst then fails.
 
-**Test.** `TestDrainWaitsInsteadOfFillingTheOtherDisks`.
+**Test.** `TestDrainWaitsInsteadOfFillingTheOtherDisks`. `TestDrainOfDisksThatAreFourFifthsFullRefusesNoWrite` is expected to fail.

@@ -122,13 +122,18 @@ func (t *target) isNearlyFull() bool {
 
 // spareNearlyFullDisk returns selected, or a substitute if its disk is nearly full during a drain. If the eligible
 // servers cannot hold the load, the draining one keeps taking its share, and its drain waits. Writes would otherwise
-// fail once the others are full, which they become at the same time.
+// fail once the others are full, which they become at the same time. At most one copy goes to a draining server, since
+// servers whose drains have returned may stop together.
 func (s *targetSet) spareNearlyFullDisk(request selection, selected *target) *target {
 	if len(s.draining) == 0 {
 		return selected
 	}
 	if selected.sampleDistance(sampleInterval); !selected.isNearlyFull() {
 		return selected
+	}
+	substitutes := s.draining
+	if slices.ContainsFunc(request.excluded, (*target).IsDraining) {
+		substitutes = nil
 	}
 	request.excluded = slices.Clone(request.excluded)
 	for _, t := range s.ordered {
@@ -138,7 +143,7 @@ func (s *targetSet) spareNearlyFullDisk(request selection, selected *target) *ta
 		}
 	}
 	maxDistance, _ := request.measureDistance(selected)
-	for _, t := range append([]*target{s.selectTarget(request)}, s.draining...) {
+	for _, t := range append([]*target{s.selectTarget(request)}, substitutes...) {
 		if t == nil || t.isSuspect() {
 			continue
 		} else if distance, isUseful := request.measureDistance(t); isUseful && distance <= maxDistance {
