@@ -46,7 +46,7 @@ func TestNarrowLinkCarriesEachFileOnce(t *testing.T) {
 		ready := a.waitUntilReady(catalog.KindRecording, 1)[0]
 		a.WaitUntil("the spool is empty", func() bool { return a.sumSpoolBytes() == 0 })
 		// The link's queue can lock a connection out until it times out, but that one has sent little.
-		require.Less(t, a.s3.ReceivedBytes.Load(), int64((outageCount+laterCount)*segmentSize*5/4))
+		require.Less(t, a.s3.ReceivedBytes.Load(), int64((outageCount+laterCount+2)*segmentSize))
 		a.s3Host.SetRate(1e9)
 		a.requireSources(ready, a.saved)
 	})
