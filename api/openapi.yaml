@@ -412,7 +412,7 @@ paths:
         - {name: audio_overlap, in: query, description: "For the status: the input's audio timestamps have overlapped.", schema: {type: boolean}}
         - {name: parts, in: query, description: "For low latency: `SECONDS:BYTES` of each part in the body. A part lasts 0.5 to 0.58 s, or less at the segment's end. It starts with a whole frame that carries an SPS and a PPS. A segment that starts without an IDR frame holds none. Parts are never repaired.", schema: {type: string, examples: ["0.5:376000,0.5:188000"]}}
         - {name: first_part, in: query, description: "The number of the segment's parts that are saved and precede the body. The other parameters describe the body. If `reconnect_window` passes first, the segment ends with the saved parts, and the answer is 409.", schema: {type: integer}}
-        - {name: open, in: query, description: "More parts will follow. It needs `accepts_parts` and an index above 0; after 412, send the whole segment. A segment that stays open for `reconnect_window` + 4.5 s ends with its saved parts; further ones get 409.", schema: {type: boolean}}
+        - {name: open, in: query, description: "More parts will follow. It needs `accepts_parts` and an index above 0; after 412, send the whole segment. A segment that stays open for `reconnect_window` (at least 24 s) + 4.5 s ends with its saved parts; further ones get 409.", schema: {type: boolean}}
         - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
         - {name: source, in: query, description: "Required for `application/octet-stream`.", schema: {type: string, examples: [1080p60]}}
       requestBody:

@@ -37,7 +37,7 @@ func (s *shard) enqueueEnd(id channel.ID) (*request, error) {
 	} else if len(s.requests) >= maxWaitingRequests {
 		return nil, fmt.Errorf("shard %d has %d requests waiting for a commit", s.index, maxWaitingRequests)
 	}
-	end := &request{channel: channel.Channel{ID: id, Name: state.name}, closedBroadcast: state.log.GetBroadcast(), done: make(chan struct{})}
+	end := &request{channel: channel.Channel{ID: id, Name: state.name}, closedBroadcast: state.log.GetBroadcast(), isDeletion: true, done: make(chan struct{})}
 	s.requests = append(s.requests, end)
 	return end, nil
 }

@@ -123,13 +123,10 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		case state.log.PrepareWithdrawal(r.channel.BanEndRevision), r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
 			hasRecord[state.id] = true // The channel's later requests stay behind this one.
 			return false
+		case r.source == nil && (r.channel.Disabled || r.isDeletion):
+			records, r.err = state.log.ProposeClose(r.closedBroadcast)
 		case r.source == nil:
-			if !r.channel.Disabled {
-				records = state.log.ProposeHandover(r.closedBroadcast, now)
-			}
-			if records == nil {
-				records, r.err = state.log.ProposeClose(r.closedBroadcast)
-			}
+			records, r.err = state.log.ProposeHandover(r.closedBroadcast, now)
 		case r.source.Object.Revision < max(s.head.floor, r.channel.BanEndRevision):
 			r.err = timeline.ErrStaleObject
 		default:

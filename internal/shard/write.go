@@ -19,6 +19,7 @@ type request struct {
 	source          *timeline.Source
 	session         *SessionRequest
 	closedBroadcast string
+	isDeletion      bool // The broadcast closes because its channel was deleted, so no standby may continue it.
 
 	done    chan struct{} // Closed once receipt and err are confirmed by a commit.
 	receipt timeline.Receipt

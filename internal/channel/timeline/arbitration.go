@@ -16,7 +16,7 @@ import (
 // A publisher claims the channel once it has a first segment, and has the turn when neither the incumbent nor
 // an earlier standby delivers or drains. A silent incumbent is first asked to save what it has received.
 // A takeover asks any incumbent, and waits for at most silenceTimeout. An incumbent whose server is being drained
-// is asked as soon as a standby on another server delivers.
+// is asked as soon as a standby on another server delivers, unless it has a backlog: that may be a file whose client has left.
 
 const (
 	// ReportInterval is the period of a stream's Report.
@@ -148,20 +148,21 @@ func (c *Channel) getIncumbentLiveness(challenger *session, now time.Duration) l
 	case c.isEnded || incumbent.activity == ActivityClosed || c.isHandedOver():
 		return absent
 	case incumbent.IsStream && (challenger.IsStream || !hasRecentSegment || incumbent.getLiveness(now) == draining):
-		return c.getStreamLiveness(now)
+		return c.getStreamLiveness(incumbent, now)
 	case hasRecentSegment || now < max(incumbent.progressedAt+silenceTimeout, incumbent.uploadingUntil):
 		return delivering
 	}
 	return absent
 }
 
-// getStreamLiveness is getLiveness for the incumbent. Missing reports show only that two servers cannot talk, unless its server has failed.
-func (c *Channel) getStreamLiveness(now time.Duration) liveness {
-	incumbent, isServerRunning := &c.sessions.incumbent, c.settings.IsServerRunning
-	if delay := now - incumbent.reportedAt; delay >= silenceTimeout && delay < unreachableTimeout && isServerRunning != nil && isServerRunning(incumbent.Server, incumbent.Epoch) {
+// getStreamLiveness is getLiveness for a stream that precedes a challenger. Missing reports show only that two servers cannot talk, unless its server has failed.
+func (c *Channel) getStreamLiveness(stream *session, now time.Duration) liveness {
+	delay, isServerRunning := now-stream.reportedAt, c.settings.IsServerRunning
+	isUnreported := stream.activity != ActivityClosed && delay >= silenceTimeout && delay < unreachableTimeout
+	if isUnreported && isServerRunning != nil && isServerRunning(stream.Server, stream.Epoch) {
 		return draining
 	}
-	return incumbent.getLiveness(now)
+	return stream.getLiveness(now)
 }
 
 // getExpiry returns when a standby is closed. Once a later session has published, it must deliver without interruption:
@@ -237,7 +238,7 @@ func (c *Channel) reportIncumbent(report *Report, now time.Duration) Verdict {
 		if !challenger.claim.isValid(now) || challenger.activity == ActivityClosed {
 			return false
 		}
-		if report.IsLeaving && challenger.canOutlast(&c.sessions.incumbent, now) {
+		if report.IsLeaving && report.Activity != ActivityBacklog && challenger.canOutlast(&c.sessions.incumbent, now) {
 			return true
 		}
 		return c.isTakeover(&challenger) || report.Activity == ActivityEnded || c.getIncumbentLiveness(&challenger, now+reportJitter) == silent
@@ -289,7 +290,7 @@ func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdic
 	switch liveness := c.getIncumbentLiveness(challenger, now); {
 	case liveness == absent:
 	case isTakeover:
-		if incumbent.IsStream && c.getStreamLiveness(now) != absent {
+		if incumbent.IsStream && c.getStreamLiveness(incumbent, now) != absent {
 			return VerdictWait
 		}
 	case liveness == delivering && (!challenger.IsStream || incumbent.progressedAt > challenger.claim.firstAt && (!incumbent.IsStream || now < incumbent.sendingUntil)):
@@ -302,7 +303,7 @@ func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdic
 		if challenger.IsStream && other.Epoch >= challenger.Epoch {
 			break
 		}
-		if liveness := other.getLiveness(now); liveness == draining || liveness == delivering && !isTakeover {
+		if liveness := c.getStreamLiveness(other, now); liveness == draining || liveness == delivering && !isTakeover {
 			return VerdictWait
 		}
 	}
@@ -335,11 +336,17 @@ func (s *sessions) restartTimeouts(now time.Duration) {
 	}
 }
 
-// RecordServerFailure follows Recover after a failover. An incumbent on the failed owner has been unreported since
+// RecordServerFailure follows Recover after a failover. A stream on the failed owner has been unreported since
 // the failure, so the time of the takeover counts toward its silenceTimeout.
 func (c *Channel) RecordServerFailure(server uint32, now time.Duration) {
-	if incumbent := &c.sessions.incumbent; incumbent.IsStream && incumbent.Server == server {
-		incumbent.reportedAt = now - silenceTimeout + timing.Failure
+	recordFailure := func(stream *session) {
+		if stream.IsStream && stream.Server == server {
+			stream.reportedAt = now - silenceTimeout + timing.Failure
+		}
+	}
+	recordFailure(&c.sessions.incumbent)
+	for index := range c.sessions.standbys {
+		recordFailure(&c.sessions.standbys[index])
 	}
 }
 

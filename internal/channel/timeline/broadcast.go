@@ -224,7 +224,7 @@ func (c *Channel) PrepareClose(name string) (isReady bool) {
 // ProposeClose ends the named broadcast for good. A retry has no effect, also after the next broadcast has begun.
 func (c *Channel) ProposeClose(name string) ([]Record, error) {
 	switch {
-	case name == c.broadcast.name && !c.isEnded: // Also after a handover, which no standby has used yet.
+	case name == c.broadcast.name && !c.isEnded: // A ban or deletion also ends a handover that no standby has used yet.
 	case slices.Contains(c.endedBroadcasts, hashName(name)):
 		return nil, nil
 	case name != c.broadcast.name:

@@ -199,9 +199,10 @@ func (c *Channel) applyVariants(next *sourceRecord, commit Commit) {
 }
 
 // sealOutdatedSegment bounds the age of the open segment, which keeps the objects of its whole shard on disk. A real-time
-// publisher completes it earlier, even if it is silent for the reconnect window.
+// publisher completes it earlier, even if it is silent for the reconnect window. The publisher then repeats the saved
+// frames, so a short window does not lower the bound to what a few stalls add up to.
 func (c *Channel) sealOutdatedSegment(now time.Duration) {
-	if c.open != nil && c.hasReached(max(c.open.openedAt, c.trimmableAt)+c.settings.GetReconnectWindow()+media.MaxSegmentDuration, now) {
+	if c.open != nil && c.hasReached(max(c.open.openedAt, c.trimmableAt)+max(c.settings.GetReconnectWindow(), minListingDuration)+media.MaxSegmentDuration, now) {
 		c.isSealing = true
 	}
 }

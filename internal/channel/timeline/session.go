@@ -123,7 +123,7 @@ func (c *Channel) ProposeSession(opened Session, isTakeover bool, now time.Durat
 		excessCount--
 	}
 	for _, standby := range c.sessions.standbys {
-		if len(records) < excessCount && standby.getLiveness(now) == absent {
+		if len(records) < excessCount && c.getStreamLiveness(&standby, now) == absent {
 			records = append(records, c.newDropRecord(&standby))
 		}
 	}
@@ -154,15 +154,18 @@ func (c *Channel) newDropRecord(standby *session) Record {
 	return Record{Kind: KindDropSession, Channel: c.id, session: &Session{Broadcast: standby.Broadcast}}
 }
 
-// ProposeHandover replaces ProposeClose while a live standby is about to continue the playlists. It closes
-// the named broadcast, but the channel stays live. Otherwise it returns nil.
-func (c *Channel) ProposeHandover(name string, now time.Duration) []Record {
+// ProposeHandover is ProposeClose for a publisher's own end. While a live standby is about to continue the playlists,
+// it closes the named broadcast, but the channel stays live. A retry has no effect.
+func (c *Channel) ProposeHandover(name string, now time.Duration) ([]Record, error) {
+	if name == c.broadcast.name && c.isHandedOver() {
+		return nil, nil
+	}
 	isReady := func(s session) bool { return s.claim.isValid(now) && s.getLiveness(now) == delivering }
-	if c.settings.Format.GetVersion() < 5 || c.isEnded || name != c.broadcast.name || c.isClosed(name) || !slices.ContainsFunc(c.sessions.standbys, isReady) {
-		return nil
+	if c.settings.Format.GetVersion() < 5 || c.isEnded || name != c.broadcast.name || !slices.ContainsFunc(c.sessions.standbys, isReady) {
+		return c.ProposeClose(name)
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
-	return []Record{{Kind: KindHandOver, Channel: c.id}}
+	return []Record{{Kind: KindHandOver, Channel: c.id}}, nil
 }
 
 // proposeSessionDrops closes the standbys whose publishers have left.

@@ -18,7 +18,10 @@ type scenarioPublisher struct {
 	isReporting bool
 	nextIndex   int64
 	lastSource  Source
+	serverID    uint32
 }
+
+const secondServerID = 2
 
 type sessionScenario struct {
 	*owner
@@ -79,6 +82,9 @@ func (s *sessionScenario) runStep(words []string) (outcome string) {
 		return "ok"
 	case "failover":
 		s.changeOwner(s.settings.Ladder[0].Height)
+		if slices.Contains(words, "elsewhere") {
+			s.RecordServerFailure(secondServerID, s.now)
+		}
 		return "ok"
 	case "standbys":
 		s.commit(nil)
@@ -97,6 +103,9 @@ func (s *sessionScenario) runStep(words []string) (outcome string) {
 	}
 	p := s.publishers[words[0]]
 	p.report.IsTakeover = p.report.IsTakeover || slices.Contains(words, "takeover")
+	if slices.Contains(words, "elsewhere") {
+		p.serverID = secondServerID
+	}
 	return s.runAction(p, words[1])
 }
 
@@ -107,6 +116,8 @@ func (s *sessionScenario) runAction(p *scenarioPublisher, action string) (outcom
 		p.report.Activity, p.isReporting = activity, true
 	case action == "claims":
 		p.report.IsClaiming = true
+	case action == "drains":
+		p.report.IsLeaving = true
 	case action == "pauses":
 		p.isReporting = false
 		return "ok"
@@ -118,7 +129,7 @@ func (s *sessionScenario) runAction(p *scenarioPublisher, action string) (outcom
 		p.report.Epoch = s.revision
 		return "ok"
 	case action == "opens":
-		records, err := s.ProposeSession(Session{Broadcast: name}, p.report.IsTakeover, s.now)
+		records, err := s.ProposeSession(Session{Broadcast: name, Server: p.serverID}, p.report.IsTakeover, s.now)
 		s.commit(records)
 		p.report.Epoch, p.report.HasSession, p.isReporting = s.GetEpoch(name), true, err == nil
 		return describeError(err)
@@ -135,11 +146,7 @@ func (s *sessionScenario) runAction(p *scenarioPublisher, action string) (outcom
 		_, err := s.upload(p.lastSource, 0)
 		return describeError(err)
 	case action == "closes":
-		var err error
-		records := s.ProposeHandover(name, s.now)
-		if records == nil {
-			records, err = s.ProposeClose(name)
-		}
+		records, err := s.ProposeHandover(name, s.now)
 		s.commit(records)
 		return describeError(err)
 	default:

@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // randomHistory drives one channel with random requests, and records every answer.
@@ -286,6 +287,31 @@ func TestSilenceWithinTheReconnectWindowSealsNoSegment(t *testing.T) {
 		o.save(o.newPartSource("a", 1, partCount), 4)
 	}
 	require.Equal(t, media.TargetDuration, o.GetSourceInfo(1).Duration)
+}
+
+// uploadSlowSegment sends a segment's parts at interval, and returns the first refusal.
+func uploadSlowSegment(t *testing.T, reconnectWindow, interval time.Duration) (err error) {
+	o := newOwner(t)
+	o.settings.GetReconnectWindow = func() time.Duration { return reconnectWindow }
+	o.openStream("a", channel.LatencyLow)
+	o.save(o.newPartSource("a", 0, 8), 4)
+	for partCount := 1; partCount <= 8 && err == nil; partCount++ {
+		o.advanceAndSeal(interval)
+		_, err = o.upload(o.newPartSource("a", 1, partCount), 4)
+	}
+	return err
+}
+
+// The publisher of a sealed segment repeats all of it, so its saved frames are listed twice.
+func TestShortReconnectWindowSealsNoSegmentOfAStallingPublisher(t *testing.T) {
+	require.NoError(t, uploadSlowSegment(t, 5*time.Second, 4*time.Second))
+}
+
+// See journal/bugs/sealed-segment-is-repeated.md.
+func TestVerySlowSegmentNeedsNoRepetition(t *testing.T) {
+	knownbug.ExpectFailure(t, "index 1 is already saved", func(t *testing.T) {
+		require.NoError(t, uploadSlowSegment(t, 30*time.Second, 8*time.Second))
+	})
 }
 
 func TestHintedPartIsPendingThroughAReconnect(t *testing.T) {
