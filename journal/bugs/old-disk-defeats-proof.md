@@ -20,11 +20,12 @@ Five members keep their quorum, and `init` now takes five where it can.
 | Ask the running servers for their revisions | It helps only if one has seen the commits and reaches C. |
 
 **The fourth variant.** The third was still possible if that recovery needed C's vote, because B had failed or C had the newest log. A test with real members reproduced it.
-Now a stopped member that sees such a recovery ahead creates the empty file `revocable-demotions`, and the recovery waits until every former voter that it counts has one. While a reachable member has that file, the proof counts an unreachable learner as a voter.
+Now a stopped member that sees such a recovery ahead creates an empty file that names the member whose vote returns, and the recovery waits until every former voter that it counts has one. While a reachable member has that file, the proof counts the named member as a voter if it is unreachable.
 The file is removed once the member has caught up and verified its new log.
 
-| Rejected | Finding, by reasoning |
+| Rejected | Finding, by reasoning but for the first |
 | --- | --- |
+| One file for all learners | Built first. Beside a second learner that was dead, the record defeated the proof of its own recovery. `TestSuccessorOfADeadMemberIsAdded` failed once that way. |
 | B remembers the recovery in memory | A restart of B, which a repair of its disk usually needs, forgets it. |
 | The leader of the recovery calls each voter | It needs a second path for a voter that only C reaches. B's own polls show it the same plan in both cases. |
 | Never return a vote | A failing disk during another member's restart would always need an operator. |

@@ -128,12 +128,9 @@ func (rs reports) selectRecoverySource(names []string) (*report, error) {
 	if _, err := rs.planRoles(source, names); err != nil {
 		return nil, err
 	}
-	missing, group := rs.listMissing(merged), rs.listGroup(source, names)
-	switch isComplete := len(missing) == 0 || rs.provesCompleteness(source, group); {
-	case isComplete && rs.returnsVote(source, names):
-		return source, rs.checkDemotionsRevocable(source)
-	case isComplete:
-		return source, nil
+	switch missing, group := rs.listMissing(merged), rs.listGroup(source, names); {
+	case len(missing) == 0 || rs.provesCompleteness(source, group):
+		return source, rs.checkMarkers(source, rs.listReturnedVotes(source, names))
 	case len(group) == 1:
 		return source, fmt.Errorf("%w: the disk of %q lists no other member, but may be an old copy; start the added members %q", errNoProof, source.Name, missing)
 	default:
@@ -171,7 +168,7 @@ func (rs reports) provesCompleteness(source *report, names []string) bool {
 		isVoter := source.Settled[id]
 		delete(unconfigured, id)
 		switch {
-		case r == nil && id != 0 && !isVoter && !rs.hasRevocableDemotions(): // A commit has taken its vote away.
+		case r == nil && id != 0 && !isVoter && !rs.mayHaveRegainedVote(name): // A commit has taken its vote away.
 		case r == nil:
 			unreachableCount++
 		case r.Last.Index == 0 || r.IsUnreadable || r.Last.compare(source.Last) > 0:

@@ -125,7 +125,7 @@ func TestRecoveryReturnsAVoteOnlyAfterTheVotersHaveRecordedThat(t *testing.T) {
 	newReports := func(modifyB func(*report), isWaiting bool) reports {
 		all := reports{}
 		for _, name := range names {
-			all[name] = &report{Name: name, State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 9}, Settled: settled, Demotions: demotionsFinal, IsWaiting: isWaiting}
+			all[name] = &report{Name: name, State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 9}, Settled: settled, Markers: []string{}, IsWaiting: isWaiting}
 		}
 		modifyB(all["b"])
 		return all
@@ -140,11 +140,23 @@ func TestRecoveryReturnsAVoteOnlyAfterTheVotersHaveRecordedThat(t *testing.T) {
 	_, err = newReports(fail, true).selectRecoverySource(names)
 	require.ErrorIs(t, err, errNoProof, "b cannot record it")
 
-	recorded := newReports(func(r *report) { r.HasFailed, r.Demotions = true, demotionsRevocable }, false)
+	recorded := newReports(func(r *report) { r.HasFailed, r.Markers = true, []string{formatMarker("c")} }, false)
 	_, err = recorded.selectRecoverySource(names)
 	require.NoError(t, err)
 	delete(recorded, "c")
 	recorded["b"].HasFailed = false
 	_, err = recorded.selectRecoverySource(names)
 	require.ErrorIs(t, err, errNoProof, "a and c may have committed without b")
+}
+
+// Member d is the successor of the dead c, and has not been promoted yet.
+func TestRecordOfAReturnedVoteLeavesOtherDemotionsFinal(t *testing.T) {
+	names, all := []string{"a", "b", "c", "d"}, reports{}
+	settled := configuration{newMemberID("a"): true, newMemberID("b"): true, newMemberID("c"): false, newMemberID("d"): false}
+	for _, name := range []string{"a", "b", "d"} {
+		all[name] = &report{Name: name, State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 9}, Settled: settled, Markers: []string{formatMarker("d")}}
+	}
+	source, err := all.selectRecoverySource(names)
+	require.NoError(t, err)
+	require.Equal(t, []string{"d"}, all.listReturnedVotes(source, names))
 }

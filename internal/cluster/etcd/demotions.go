@@ -1,74 +1,78 @@
 package etcd
 
 // The proof in decision.go trusts a log's record that a member has no vote. A recovery may have to return that vote,
-// and can then commit without a former voter. So each former voter first records that its log's demotions may be revoked.
+// and can then commit without a former voter. So each former voter first records whose demotion may be revoked.
 // See journal/bugs/old-disk-defeats-proof.md.
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
-// demotionState says whether a member's disk proves that the learners of its log have no vote.
-// It is empty in the report of a release before format version 5, which records nothing.
-type demotionState string
+// markerPrefix and a member's server ID name an empty file, so that a full disk can usually create it.
+const markerPrefix = "revocable-demotion-"
 
-const (
-	demotionsFinal     demotionState = "final"
-	demotionsRevocable demotionState = "revocable"
-)
+func formatMarker(name string) string { return markerPrefix + cluster.ComputeServerID(name).String() }
 
-// getMarkerPath names an empty file, so that a full disk can usually create it.
-func (d *disk) getMarkerPath() string { return filepath.Join(d.root, "revocable-demotions") }
-
-func (d *disk) readDemotions() demotionState {
-	if _, err := os.Stat(d.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
-		return demotionsFinal
+// listMarkers returns no nil slice. A directory that cannot be listed holds no readable log either.
+func (d *disk) listMarkers() []string {
+	entries, _ := os.ReadDir(d.root)
+	markers := []string{}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), markerPrefix) {
+			markers = append(markers, entry.Name())
+		}
 	}
-	return demotionsRevocable
+	return markers
 }
 
-func (d *disk) markDemotionsRevocable() error {
+func (d *disk) createMarker(marker string) error {
 	if err := os.MkdirAll(d.root, 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(d.getMarkerPath(), nil, 0o600); err != nil {
+	path := filepath.Join(d.root, marker)
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
-	return syncPaths(d.getMarkerPath(), d.root, filepath.Dir(d.root))
+	return syncPaths(path, d.root, filepath.Dir(d.root))
 }
 
-// markDemotionsFinal requires a verified log that has caught up with a leader.
-func (d *disk) markDemotionsFinal() {
-	_ = os.Remove(d.getMarkerPath()) // A marker that remains only makes a later proof stricter.
+// removeMarkers requires a verified log that has caught up with a leader.
+func (d *disk) removeMarkers() {
+	for _, marker := range d.listMarkers() {
+		_ = os.Remove(filepath.Join(d.root, marker)) // One that remains only makes a later proof stricter.
+	}
 }
 
-func (rs reports) hasRevocableDemotions() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(rs)), func(r *report) bool { return r.Demotions == demotionsRevocable })
+// mayHaveRegainedVote reports whether a reachable member has recorded that about the member name.
+func (rs reports) mayHaveRegainedVote(name string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(rs)), func(r *report) bool { return slices.Contains(r.Markers, formatMarker(name)) })
 }
 
-// returnsVote reports whether a recovery from source, among the members of rs, would give a vote to one that runs and had none.
-func (rs reports) returnsVote(source *report, names []string) bool {
+// listReturnedVotes returns the members of rs that had no vote, and would get one in a recovery from source.
+func (rs reports) listReturnedVotes(source *report, names []string) (returned []string) {
 	roles, _ := rs.planRoles(source, names) // Without roles there is no recovery.
 	for name, isVoter := range roles {
 		if id := source.Settled.findID(name); isVoter && rs[name] != nil && id != 0 && !source.Settled[id] {
-			return true
+			returned = append(returned, name)
 		}
 	}
-	return false
+	return returned
 }
 
-// checkDemotionsRevocable fails until every former voter in rs, other than source, has recorded that a vote may be returned.
-func (rs reports) checkDemotionsRevocable(source *report) error {
+// checkMarkers fails until every former voter in rs, other than source, has recorded the returned votes.
+func (rs reports) checkMarkers(source *report, returned []string) error {
 	isWaiting, unrecorded := true, []string{}
 	for _, name := range slices.Sorted(maps.Keys(rs)) {
 		r := rs[name]
-		if isWaiting = isWaiting && r.IsWaiting; r != source && r.Demotions == demotionsFinal && source.Settled[source.Settled.findID(name)] {
+		lacksMarker := r.Markers != nil && slices.ContainsFunc(returned, func(other string) bool { return !slices.Contains(r.Markers, formatMarker(other)) })
+		if isWaiting = isWaiting && r.IsWaiting; r != source && lacksMarker && source.Settled[source.Settled.findID(name)] {
 			unrecorded = append(unrecorded, name)
 		}
 	}
@@ -81,16 +85,21 @@ func (rs reports) checkDemotionsRevocable(source *report) error {
 	return fmt.Errorf("members %q have yet to record the recovery", unrecorded)
 }
 
-// recordRevocableDemotions marks this member's disk if the members that it reaches would return a vote.
-func (s *supervisor) recordRevocableDemotions(latest reports) error {
-	self, names := *s.published.Load(), s.options.listMemberNames()
-	if source, _ := latest.selectRecoverySource(names); self.Demotions == demotionsRevocable || source == nil || !latest.returnsVote(source, names) {
+// recordReturnedVotes marks this member's disk with the votes that the members in latest would return.
+func (s *supervisor) recordReturnedVotes(latest reports) error {
+	names := s.options.listMemberNames()
+	source, _ := latest.selectRecoverySource(names)
+	if source == nil {
 		return nil
 	}
-	if err := s.disk.markDemotionsRevocable(); err != nil {
-		return err
+	for _, name := range latest.listReturnedVotes(source, names) {
+		if self, marker := *s.published.Load(), formatMarker(name); !slices.Contains(self.Markers, marker) {
+			if err := s.disk.createMarker(marker); err != nil {
+				return err
+			}
+			self.Markers = append(slices.Clone(self.Markers), marker)
+			s.publishReport(self)
+		}
 	}
-	self.Demotions = demotionsRevocable
-	s.publishReport(self)
 	return nil
 }

@@ -181,5 +181,5 @@ func TestVoterThatHasMissedAReturnedVoteVouchesForNoOldDisk(t *testing.T) {
 	startServer(t, specs[2])
 	require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
 	waitUntilHealthy(t, servers[0].Store)
-	testenv.WaitUntil(t, testTimeout, "member 1 has removed its marker", func() bool { return servers[1].supervisor.disk.readDemotions() == demotionsFinal })
+	testenv.WaitUntil(t, testTimeout, "member 1 has removed its marker", func() bool { return len(servers[1].supervisor.disk.listMarkers()) == 0 })
 }

@@ -61,9 +61,9 @@ type report struct {
 	HasFailed    bool     `json:"has_failed,omitempty"`    // Its last run ended in a local error.
 	// IsContinuous says that this process ran the member as a voter, and knows that the disk has not gone back since.
 	IsContinuous bool          `json:"is_continuous,omitempty"`
-	Settled      configuration `json:"settled,omitempty"`  // See raftLog.
-	Unsettled    configuration `json:"unsettled,omitzero"` // See raftLog. Nil from a release before 0.3.1.
-	Demotions    demotionState `json:"demotions,omitempty"`
+	Settled      configuration `json:"settled,omitempty"`    // See raftLog.
+	Unsettled    configuration `json:"unsettled,omitzero"`   // See raftLog. Nil from a release before 0.3.1.
+	Markers      []string      `json:"markers,omitzero"`     // See demotions.go. Nil from a release before format version 5, which records none.
 	IsWaiting    bool          `json:"is_waiting,omitempty"` // It has been stopped for over absenceTimeout.
 	stopTime     time.Time
 

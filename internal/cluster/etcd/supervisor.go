@@ -119,7 +119,7 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 	s.publishReport(report{
 		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last, Settled: log.settled, Unsettled: log.unsettled,
 		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0, IsContinuous: s.knownIndex > 0 && log.last.Index >= s.knownIndex,
-		Demotions: s.disk.readDemotions(), stopTime: time.Now(),
+		Markers: s.disk.listMarkers(), stopTime: time.Now(),
 	})
 	self := s.published.Load()
 	logging := rate.Sometimes{Interval: waitLogInterval}
@@ -131,7 +131,7 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		if id := latest.findInvitation(self); id != 0 {
 			return s.start(raftLog{id: id}, nil)
 		}
-		recordErr := s.recordRevocableDemotions(latest)
+		recordErr := s.recordReturnedVotes(latest)
 		if time.Since(self.stopTime) < restartDelay {
 			continue
 		}
@@ -166,8 +166,8 @@ func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) (t
 	if needsForwarding {
 		direct := latest
 		latest = s.poller.addForwardedReports(ctx, direct)
-		if source, err = latest.selectRecoverySource(names); err == nil && direct.returnsVote(source, names) {
-			err = latest.checkDemotionsRevocable(source)
+		if source, err = latest.selectRecoverySource(names); err == nil {
+			err = latest.checkMarkers(source, direct.listReturnedVotes(source, names))
 		}
 	}
 	switch {
@@ -239,7 +239,7 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	var previousIndex, previousSum uint64
 	removeOldDirectories := sync.OnceFunc(func() {
 		s.disk.removeOthers(i.directory)
-		s.disk.markDemotionsFinal()
+		s.disk.removeMarkers()
 	})
 	for {
 		select {
