@@ -46,6 +46,9 @@ func (c AudioConfig) GetSampleRate() int { return sampleRates[c.rateIndex] }
 // GetChannelCount includes a low-frequency channel.
 func (c AudioConfig) GetChannelCount() int { return channelCounts[c.channelConfig] }
 
+// IsLowComplexity reports whether the object type is AAC-LC, which UnifyBlocks can decode.
+func (c AudioConfig) IsLowComplexity() bool { return c.objectType == objectTypeLC }
+
 // GetSilentBlock returns a block that the caller must not modify.
 func (c AudioConfig) GetSilentBlock() []byte { return getSilentBlocks()[c.channelConfig] }
 

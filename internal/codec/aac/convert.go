@@ -1,6 +1,7 @@
 package aac
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"sync"
@@ -15,12 +16,12 @@ const (
 	maxDriftTicks = MaxAudioGap / 2
 )
 
-// UnifyBlocks returns blocks in one configuration, with their highest sample rate and channel count. It encodes only those that have
-// another. failedConfigs are those with a block that is damaged or not AAC-LC, which becomes silence.
+// UnifyBlocks returns blocks in one configuration, with the highest sample rate and channel count of those that are not generated silence. It
+// encodes only those that have another. failedConfigs are those with a block that is damaged or not AAC-LC, which becomes silence.
 func UnifyBlocks(blocks []Block) (unified []Block, failedConfigs []AudioConfig) {
-	target := blocks[0].Config
+	target := blocks[max(0, slices.IndexFunc(blocks, hasSound))].Config
 	for _, block := range blocks {
-		if block.Config != target {
+		if block.Config != target && hasSound(block) {
 			target = AudioConfig{objectTypeLC, min(target.rateIndex, block.Config.rateIndex), max(target.channelConfig, block.Config.channelConfig)}
 		}
 	}
@@ -32,8 +33,15 @@ func UnifyBlocks(blocks []Block) (unified []Block, failedConfigs []AudioConfig) 
 			}
 		}
 		run, isValid := blocks[:count], true
-		if first.Config != target {
+		switch {
+		case first.Config == target:
+		case slices.ContainsFunc(run, hasSound):
 			run, isValid = convertRun(run, target)
+		default:
+			run = nil
+			for target.convertBlocks(2*len(run)+1) < first.Config.convertBlocks(2*count) || len(run) == 0 {
+				run = append(run, Block{target, first.PTS + target.convertBlocks(len(run)), target.GetSilentBlock()})
+			}
 		}
 		if !isValid && !slices.Contains(failedConfigs, first.Config) {
 			failedConfigs = append(failedConfigs, first.Config)
@@ -42,6 +50,8 @@ func UnifyBlocks(blocks []Block) (unified []Block, failedConfigs []AudioConfig) 
 	}
 	return unified, failedConfigs
 }
+
+func hasSound(block Block) bool { return !bytes.Equal(block.Data, block.Config.GetSilentBlock()) }
 
 // convertBlocks returns the duration of count blocks in ticks.
 func (c AudioConfig) convertBlocks(count int) int64 {

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 
@@ -279,4 +280,17 @@ func TestMoreEffortGivesABetterPictureAtTheSameBitrate(t *testing.T) {
 		require.Less(t, squaredError, previousError, "effort %d", effort)
 		previousError = squaredError
 	}
+}
+
+func TestLastFieldOfASlowSegmentPrecedesTheNextSegment(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i testsrc2=r=10:s=128x96 -frames:v 10 -c:v libx264 -bf 0 -flags +ildct+ilme -f mpegts -")
+	request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 64, Height: 48, FrameDivisor: 1, IsFieldRate: true, Bitrate: 230_000})
+	request.Info.Duration = 900*time.Millisecond + time.Second/30 // The source returns to 30 fps.
+	results, err := newEncoder(t).Encode(t.Context(), request)
+	require.NoError(t, err)
+	stream, err := mpegts.Demux(results[0])
+	require.NoError(t, err)
+	span := slices.MaxFunc(stream.Video, comparePTS).PTS - stream.Video[0].PTS
+	require.Less(t, media.ConvertToDuration(span), request.Info.Duration, "last field follows the segment's end")
 }

@@ -1,12 +1,14 @@
 package ffmpeg
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
@@ -19,5 +21,21 @@ func TestLargeSourceIsEncodedWithoutSpareMemory(t *testing.T) {
 		e, _ := replaceProgram(t, Options{KeepsPriority: true, SpareMemory: 1, Timeout: 5 * time.Minute}, `exec ffmpeg "$@"`)
 		_, err := assembleEncoder(e.options, e.scaler).Encode(t.Context(), request)
 		require.NoError(t, err)
+	})
+}
+
+// See journal/bugs/rendition-repeats-a-pts.md.
+func TestStreamThatEndsInsideARunOfBFramesRepeatsNoPTS(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "both streams have PTS", func(t *testing.T) {
+		p := newTestParts(t, 31)
+		resumed := p.encode(t, 1)
+		p.parts = p.parts[:1]
+		first, err := mpegts.Demux(p.encode(t, 0)[0][1])
+		require.NoError(t, err)
+		second, err := mpegts.Demux(resumed[0][1])
+		require.NoError(t, err)
+		lastPTS := slices.MaxFunc(first.Video, comparePTS).PTS
+		require.False(t, slices.ContainsFunc(second.Video, func(frame media.Sample) bool { return frame.PTS == lastPTS }), "both streams have PTS %d", lastPTS)
 	})
 }

@@ -20,6 +20,8 @@ const (
 	maxOutputReorderDepth = 2
 	// openEnd is the end of the frames of a timeline that is still arriving.
 	openEnd = math.MaxInt32
+	// maxFieldPairTicks bounds the estimated duration of a last interlaced frame. A source that has dropped frames may resume at its full rate.
+	maxFieldPairTicks = media.TicksPerSecond / 23
 )
 
 // track is a demultiplexed segment, or some GOPs of one, with the earlier frames that its decoding needs.
@@ -206,7 +208,7 @@ func (t *track) findTimestamps(output media.Output, frameIndex int) (pts, dts in
 	if !output.IsFieldRate || frameIndex%2 == 0 {
 		return pts, dts
 	}
-	step := min(t.stepTicks, int64(media.TicksPerSecond/t.format.FrameRate))
+	step := min(t.stepTicks, int64(media.TicksPerSecond/t.format.FrameRate), maxFieldPairTicks)
 	nextPTS, nextDTS := pts+step, dts+step
 	if index+1 < len(video) {
 		nextPTS, nextDTS = t.presented[index+1].PTS, video[index+1].DTS

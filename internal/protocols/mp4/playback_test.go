@@ -142,3 +142,75 @@ func TestTrackDeclaresItsDurationAndEachSPS(t *testing.T) {
 	second := descriptions[1].(*boxes.VisualSampleEntryBox)
 	require.Equal(t, []any{uint16(160), &boxes.PaspBox{HSpacing: 2, VSpacing: 1}}, []any{second.Width, second.Pasp})
 }
+
+func TestBlocksBeyondTheDurationAreNotConverted(t *testing.T) {
+	segment := encodeSegment(t, "-ar 8000")
+	frame, frames := segment.Audio[len(segment.Audio)-2], make([]media.Sample, 400) // 51 s of samples.
+	for index := range frames {
+		frames[index] = media.Sample{PTS: int64(index) * 450, Data: frame.Data}
+	}
+	frames[0].Data = encodeSegment(t, "").Audio[60].Data
+	buildTracks := func() { require.InDelta(t, 2*48_000, buildAudioTracks(frames, 0)[0].end, 48_000/4) }
+	// Each of the 2,400 blocks of a whole conversion would take several allocations.
+	require.Less(t, testing.AllocsPerRun(1, buildTracks), 4000.0)
+}
+
+// requireCopiedSound returns the number of samples of the first audio track.
+func requireCopiedSound(t *testing.T, expected []media.Sample, segments ...Segment) (sampleCount uint32) {
+	path, movie := saveFile(t, segments...)
+	payloads := mpegtstest.RunFFmpeg(t, nil, "-i "+path+" -map 0:a:0 -c copy -f data -")
+	for index, frame := range expected[4:] { // The first may overlap their predecessors.
+		require.True(t, bytes.Contains(payloads, frame.Data[aac.ADTSHeaderSize:]), "first audio track lacks frame %d", 4+index)
+	}
+	return movie.Traks[1].Mdia.Minf.Stbl.Stsz.SampleNumber
+}
+
+// Ingest fills a stream that has no audio yet with silence in aac.DefaultAudioConfig.
+func TestGeneratedSilenceConvertsNoSound(t *testing.T) {
+	t.Parallel()
+	newSilence := func() Segment {
+		segment := encodeSegment(t, "-an")
+		segment.Audio = aac.FillAudio(nil, aac.DefaultAudioConfig, segment.Video[0].PTS, segment.Video[0].PTS+2*media.TicksPerSecond).Frames
+		return segment
+	}
+	sound := encodeSegment(t, "-ar 24000")
+	require.InDelta(t, 6*24_000/aac.BlockSize, requireCopiedSound(t, sound.Audio, newSilence(), sound, newSilence()), 3)
+}
+
+func TestFirstAudioTrackHasTheLongestSoundThatCannotBeConverted(t *testing.T) {
+	t.Parallel()
+	const options = "-profile:a aac_main -aac_pred 1 -aac_coder twoloop"
+	first, second := encodeSegment(t, options), encodeSegment(t, options)
+	requireCopiedSound(t, first.Audio, first, encodeSegment(t, ""), second)
+}
+
+// See journal/bugs/mp4-after-lost-frames.md.
+func TestFileDecodesStrictlyAfterLostTransportPackets(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "(?i)error while decoding", func(t *testing.T) {
+		var data []byte
+		for index, packet := range slices.Collect(slices.Chunk(mpegts.Mux(nil, encodeSegment(t, "-an -crf 10").Stream), mpegts.PacketSize)) {
+			if index%100 < 93 {
+				data = append(data, packet...)
+			}
+		}
+		stream, err := mpegts.Demux(data)
+		require.NoError(t, err)
+		path, _ := saveFile(t, Segment{Stream: stream})
+		require.NotEmpty(t, decodeStrictly(t, path, 0))
+	})
+}
+
+// Like Chromium, an accurate seek shows the first picture from its target on.
+func TestSeekIntoLostTimeShowsAPictureOfTheSource(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "seek shows a generated picture", func(t *testing.T) {
+		segment := encodeSegment(t, "-x264-params "+openGOPOptions)
+		originals := mpegtstest.DecodePictures(t, mpegts.Mux(nil, segment.Stream), "-i -")
+		var parser h264.PictureParser
+		segment.Video = slices.Delete(segment.Video, 5, slices.IndexFunc(segment.Video, func(frame media.Sample) bool { return parser.Parse(frame.Data).IsRecoveryPoint }))
+		path, _ := saveFile(t, segment)
+		shown := mpegtstest.DecodePictures(t, nil, "-ss 0.3 -i "+path)[0]
+		require.True(t, slices.ContainsFunc(originals, func(original mpegtstest.Picture) bool { return original.Hash == shown.Hash }), "seek shows a generated picture")
+	})
+}
