@@ -11,7 +11,7 @@
 | An AAC library in Go | Not tried. The one whose documentation was read is under the LGPL, and decodes only mono and stereo at 44.1 and 48 kHz. |
 | **A decoder, a resampler and a plain encoder in `codec/aac`** | All sound, in sync. |
 
-**Design.** The track has the highest rate and channel count of its parts, so nothing is mixed down or filtered. Parts that have both are copied, and a file with one configuration is never decoded.
+**Design.** The track has the highest rate and channel count of its parts, so nothing is mixed down or filtered. [Generated silence](bugs/silence-converts-mp4-sound.md) does not count. Parts that have both are copied, and a file with one configuration is never decoded.
 The decoder has all tools of AAC-LC except coupling channels and program configurations. Of HE-AAC it decodes the core, so a converted part lacks its high band.
 A configuration with a block that it cannot decode also keeps its original blocks, in a further track.
 The Huffman codebooks and band layouts are the standard's normative constants. Their values were read from the tables of Debian's libavcodec 5.1, and are stored in another form; no code was taken.
