@@ -42,7 +42,7 @@ audit:
 	go test ./test/audit -count=1 -timeout 20m -parallel $$((3 + $$(nproc) / 8)) -v -audit -audit.seed $(AUDIT_SEED)
 
 # Needs Node.js, Chromium, FFmpeg, mpv, GStreamer and nginx; see docs/players.md.
-PLAYER_TESTS ?= audio channel measure edge native players watch controls lowlatency fullsize crash knownbugs
+PLAYER_TESTS ?= audio channel measure edge native players watch controls lowlatency fullsize crash refusals
 test-players: build test/players/node_modules
 	status=0; for name in $(PLAYER_TESTS); do node --test-reporter=spec test/players/$$name.test.js || status=1; done; exit $$status
 

@@ -7,6 +7,7 @@ package playerpage
 import (
 	"embed"
 	"net/http"
+	"net/url"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -27,7 +28,8 @@ func RegisterRoutes(router httpapi.Router) {
 	files := httpapi.NewAssets(assets, map[string]string{"Cache-Control": "max-age=300", "Referrer-Policy": "no-referrer", "Content-Security-Policy": contentSecurityPolicy})
 	router.HandleFunc("GET /watch/{channel}", requireChannelName(func(w http.ResponseWriter, r *http.Request) { files.ServeFile(w, r, "page.html") }))
 	router.HandleFunc("GET /watch/{channel}/{$}", requireChannelName(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Location", "../"+r.PathValue("channel")) // http.Redirect would drop a path prefix.
+		target := url.URL{Path: "../" + r.PathValue("channel"), RawQuery: r.URL.RawQuery}
+		w.Header().Set("Location", target.String()) // http.Redirect would drop a path prefix.
 		w.WriteHeader(http.StatusMovedPermanently)
 	}))
 	router.HandleFunc("GET /watch/", serveNotFound)

@@ -41,6 +41,7 @@ func TestWrongAddressesGetAPage(t *testing.T) {
 		require.Equal(t, notFoundPage, response.Body.Bytes(), path)
 	}
 	require.Equal(t, "../arena", requestPath("/watch/arena/", "").Header().Get("Location"))
+	require.Equal(t, "../arena?recording=12ab", requestPath("/watch/arena/?recording=12ab", "").Header().Get("Location"))
 	require.Equal(t, http.StatusNotFound, requestPath("/watch/assets/missing.js", "").Code)
 }
 

@@ -1,16 +1,18 @@
 // Follows a channel or a recording: whether it can be played, and a live channel's timeline.
 import {applyToken} from './address.js';
-import {parsePlaylist, parseStartDate} from './playlist.js';
+import {parsePlaylist, parseRecordingDirectory, parseStartDate} from './playlist.js';
 import {getTime, segmentSeconds, Timeline} from './timeline.js';
 
 const retryMilliseconds = 1000;
+/** A ban can be lifted, and a private channel can become public, so a refused request is repeated this often. */
+const refusalRetrySeconds = 5;
 /** A server answers a blocking reload within 12 s. */
 const timeoutMilliseconds = 15_000;
 /** While a player reloads a playlist, the source is followed for only a few listings of each period. */
 const periodSeconds = 40;
 const rewindPeriodSeconds = 30;
 
-/** With these statuses nothing is requested until the page has another token. */
+/** Another token can end these statuses. */
 export const tokenStatuses = ['refused', 'expired'];
 /** With these the servers refuse all media. */
 export const finalStatuses = [...tokenStatuses, 'gone', 'no-recording'];
@@ -34,14 +36,16 @@ export class Channel {
   /** One of connecting, live, ended, offline, unknown, unreachable and finalStatuses. */
   status = 'connecting';
   timeline = new Timeline();
-  /** The date of the first entry of the live broadcast's recording, or NaN. */
-  rewindDate = NaN;
+  /** The date of the first entry of the newest broadcast's recording. It is NaN if there is none, and undefined until that is known. */
+  rewindDate;
+  /** The multivariant playlist of that recording, which outlasts the broadcast. */
+  rewindURL;
+  #reloadTime = -Infinity;
   /** The latest source playlist: its entries, and the time of its request. */
   #source = {entries: [], requestTime: -Infinity};
 
   constructor(masterURL) {
     this.masterURL = masterURL;
-    this.rewindURL = new URL('rewind.m3u8', masterURL).href;
   }
 
   /** Adds a playlist of the current timeline. That of an earlier broadcast says nothing about the status. Returns whether it is of the newest. */
@@ -75,7 +79,8 @@ export class Channel {
   async follow(isPlayerReloading) {
     for (;;) {
       if (!isPlayerReloading() && this.#source.entries.length > 0) this.timeline.partHoldBack = this.#source.partHoldBack;
-      if (tokenStatuses.includes(this.status) || isPlayerReloading() && getTime() % periodSeconds > this.#getListingSeconds()) await sleep(retryMilliseconds / 10);
+      const isRefused = tokenStatuses.includes(this.status) && getTime() - this.#reloadTime < refusalRetrySeconds;
+      if (isRefused || isPlayerReloading() && getTime() % periodSeconds > this.#getListingSeconds()) await sleep(retryMilliseconds / 10);
       else if (!await this.#reloadSource(this.status === 'live')) await sleep(retryMilliseconds);
     }
   }
@@ -88,14 +93,21 @@ export class Channel {
     }
   }
 
-  /** Updates rewindDate while the channel is live. An ended broadcast's recording is no longer the live one. */
+  /** Updates rewindDate and rewindURL while the channel is live. */
   async followRecording() {
     for (let requestTime = -Infinity; ; await sleep(retryMilliseconds)) {
-      if (this.status === 'ended' || this.status === 'offline') [this.rewindDate, requestTime] = [NaN, -Infinity];
-      if (this.status !== 'live' || getTime() - requestTime < rewindPeriodSeconds) continue;
+      if (this.status === 'ended') requestTime = -Infinity;
+      if (this.status !== 'live' || this.rewindDate !== undefined && getTime() - requestTime < rewindPeriodSeconds) continue;
       requestTime = getTime();
-      const {text, isClientError} = await requestPlaylist(this.rewindURL);
-      if (text || isClientError) this.rewindDate = parseStartDate(text ?? '');
+      const {text = '', status, isClientError} = await requestPlaylist(new URL('rewind.m3u8', this.masterURL));
+      if (!text && !isClientError) {
+        this.rewindDate ??= NaN;
+        continue;
+      }
+      if (tokenStatuses.includes(status)) await this.#reloadSource(false); // The refusal may apply to the whole channel.
+      if (this.status !== 'live') continue;
+      this.rewindDate = parseStartDate(text);
+      this.rewindURL = new URL(`${parseRecordingDirectory(text)}/master.m3u8`, this.masterURL).href;
     }
   }
 
@@ -107,14 +119,14 @@ export class Channel {
       url.searchParams.set('_HLS_msn', uri ? sequence + 1 : sequence);
       if (this.#source.partHoldBack) url.searchParams.set('_HLS_part', uri ? 0 : partCount);
     }
-    const requestTime = getTime();
+    const requestTime = this.#reloadTime = getTime();
     // While the broadcaster is away, a blocking reload gets 503, or times out because a proxy retries it.
     const {text, status, isClientError} = await requestPlaylist(url, isBlocking ? 'connecting' : 'unreachable');
     if (text) {
       this.addSourcePlaylist(parsePlaylist(text), requestTime);
       return this.status === 'live';
     }
-    if (isClientError) [this.timeline, this.#source.entries] = [new Timeline(), []];
+    if (isClientError) [this.timeline, this.#source.entries, this.rewindDate] = [new Timeline(), [], undefined];
     this.status = status;
     return false;
   }
@@ -129,10 +141,11 @@ export class Recording {
     this.masterURL = masterURL;
   }
 
-  /** Checks the recording whenever its status is connecting or unreachable. */
+  /** Checks the recording whenever its status is not ready. */
   async follow() {
-    for (;; await sleep(retryMilliseconds)) {
-      if (this.status === 'ready' || finalStatuses.includes(this.status)) continue;
+    for (let requestTime; ; await sleep(retryMilliseconds)) {
+      if (this.status === 'ready' || finalStatuses.includes(this.status) && getTime() - requestTime < refusalRetrySeconds) continue;
+      requestTime = getTime();
       const {status = 'ready'} = await requestPlaylist(this.masterURL);
       this.status = status === 'unknown' ? 'no-recording' : status;
     }

@@ -4,6 +4,7 @@ import {formatSeconds} from './player.js';
 
 const seekStepSeconds = 5;
 const idleMilliseconds = 3000;
+const unmutedVolume = 0.5;
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -14,6 +15,11 @@ export function setHidden(id, isHidden) {
   element.hidden = isHidden;
 }
 
+const isSilent = (video) => video.muted || video.volume === 0;
+
+/** Sound needs a volume above 0. */
+const setMuted = (video, muted) => Object.assign(video, {muted, volume: video.volume || (muted ? 0 : unmutedVolume)});
+
 function setAttribute(element, name, value) {
   if (element.getAttribute(name) !== String(value)) element.setAttribute(name, value); // A screen reader announces each change.
 }
@@ -23,6 +29,8 @@ export class Controls {
   #isDragging = false;
   #menuKey = '';
   #idleTimer;
+  /** Whether the latest touch began while the controls were invisible. */
+  #isRevealingTap = false;
 
   constructor(player) {
     this.#player = player;
@@ -30,8 +38,8 @@ export class Controls {
     const listen = (id, type, listener) => getElement(id).addEventListener(type, listener);
     listen('play', 'click', () => this.#togglePause());
     listen('video', 'click', () => this.#togglePause());
-    listen('mute', 'click', () => video.muted = !video.muted);
-    listen('unmute', 'click', () => video.muted = false);
+    listen('mute', 'click', () => setMuted(video, !isSilent(video)));
+    listen('unmute', 'click', () => setMuted(video, false));
     listen('volume', 'input', ({target}) => Object.assign(video, {volume: target.valueAsNumber, muted: false}));
     listen('go-live', 'click', () => player.goLive());
     listen('quality', 'change', ({target}) => player.selectQuality(target.value));
@@ -40,6 +48,8 @@ export class Controls {
     listen('timeline', 'input', () => this.#isDragging = true);
     listen('timeline', 'change', () => this.#seek(({start}) => start + timeline.valueAsNumber - Number(timeline.min)));
     for (const type of ['change', 'pointerup', 'pointercancel']) listen('timeline', type, () => setTimeout(() => this.#isDragging = false));
+    root.addEventListener('pointerdown', ({pointerType}) => this.#isRevealingTap = pointerType === 'touch' && getComputedStyle(root.firstElementChild).opacity !== '1');
+    root.addEventListener('click', (event) => event.detail > 0 && this.#isRevealingTap && event.stopPropagation(), {capture: true});
     for (const type of ['pointermove', 'pointerdown', 'keydown', 'fullscreenchange']) root.addEventListener(type, () => this.#restartIdleTimer());
     document.addEventListener('keydown', (event) => this.#handleKey(event));
   }
@@ -50,7 +60,7 @@ export class Controls {
     const action = {
       ' ': () => this.#togglePause(),
       'k': () => this.#togglePause(),
-      'm': () => video.muted = !video.muted,
+      'm': () => setMuted(video, !isSilent(video)),
       'f': () => this.#toggleFullscreen(),
       'ArrowLeft': () => this.#seek(({position}) => position - seekStepSeconds),
       'ArrowRight': () => this.#seek(({position}) => position + seekStepSeconds),
@@ -94,7 +104,7 @@ export class Controls {
   update() {
     const {video} = this.#player;
     setAttribute(getElement('play'), 'aria-label', this.#isPaused() ? 'Play' : 'Pause');
-    setAttribute(getElement('mute'), 'aria-label', video.muted ? 'Unmute' : 'Mute');
+    setAttribute(getElement('mute'), 'aria-label', isSilent(video) ? 'Unmute' : 'Mute');
     setAttribute(getElement('fullscreen'), 'aria-label', document.fullscreenElement ? 'Exit fullscreen' : 'Fullscreen');
     getElement('volume').value = video.muted ? 0 : video.volume;
     this.#showTimeline();

@@ -1,6 +1,6 @@
 // Plays what the page's address names, and shows its state.
 import {applyToken, parseAddress} from './address.js';
-import {Channel, Recording, tokenStatuses} from './channel.js';
+import {Channel, finalStatuses, Recording, tokenStatuses} from './channel.js';
 import {Controls, getElement, setHidden} from './controls.js';
 import {LivePlayer, RecordingPlayer} from './player.js';
 
@@ -53,7 +53,7 @@ function showRendition(hasNotice) {
   const {session} = player;
   const isPlaying = !hasNotice && session !== undefined && (video.videoWidth > 0 || Boolean(session.isAudioOnly));
   const selected = isPlaying ? session.getSelectedVariant() : undefined;
-  const reason = selected && session.fragment.tagList.find(([tag]) => tag === 'EXT-X-SPARECAST-GAP')?.[1].replace('REASON=', '');
+  const reason = selected && session.findGapReason();
   const playing = selected && findPlayingVariant(selected, Boolean(reason));
   const size = `${video.videoWidth}×${video.videoHeight}`;
   getElement('playing').classList.toggle('empty', !isPlaying);
@@ -71,6 +71,7 @@ function update() {
   getElement('player').dataset.state = state;
   setHidden('go-live', !canGoLive);
   setHidden('unmute', !video.muted || notice !== '' || !player.session);
+  if (finalStatuses.includes(media.status)) video.removeAttribute('poster'); // It holds the last picture.
   if (player.channel && player.session && !video.poster) video.poster = applyToken(new URL('thumbnail.jpg', masterURL));
   showRendition(notice !== '');
   controls.update();

@@ -2,7 +2,7 @@
 //
 // describe returns {obstacle} while nothing can play, which is a key of the page's notices. Otherwise it returns
 // {state, delay, canGoLive}. getRange returns the positions {start, end, position} of the timeline, or undefined.
-import {finalStatuses} from './channel.js';
+import {finalStatuses, tokenStatuses} from './channel.js';
 import {LiveSession, NativeSession, RecordingSession} from './session.js';
 import {segmentSeconds} from './timeline.js';
 
@@ -63,12 +63,14 @@ export class LivePlayer extends Player {
   isStalled = false;
   /** What the viewer last saw of the channel: nothing, a broadcast, or its end. */
   #progress = 'nothing';
+  /** The date at which a refusal has interrupted a viewer who had rewound, or undefined. */
+  #resumeDate;
 
   constructor(video, channel) {
     super(video);
     this.channel = channel;
     video.addEventListener('loadeddata', () => this.#progress = 'broadcast');
-    channel.follow(() => this.session?.isReloading);
+    channel.follow(() => this.session?.isReloading && !this.session.isRefused);
     channel.probe(() => this.isStalled);
     channel.followRecording();
   }
@@ -76,15 +78,32 @@ export class LivePlayer extends Player {
   update() {
     const {channel, session} = this;
     session?.update();
-    if (finalStatuses.includes(channel.status)) return this.closeSession();
+    const isRecordingRefused = session instanceof RecordingSession && session.isRefused && session.isOver();
+    if (isRecordingRefused) channel.rewindDate = undefined;
+    if (session?.isShifted && (isRecordingRefused || tokenStatuses.includes(channel.status))) this.#resumeDate = session.timeline.computeDate(session.getPosition());
+    if (isRecordingRefused || finalStatuses.includes(channel.status)) return this.closeSession();
     if (session && !session.isOver()) return;
     const {timeline} = channel;
+    if (this.#resumeDate !== undefined) return this.#resumeSession();
     if (session && session.timeline !== timeline) return this.#startLiveSession(0);
     if (session) session.nextSequence ??= timeline.entries.at(-1).sequence; // Only a LiveSession knows where it ended.
     // A viewer who has rewound stays behind across a discontinuity, and when the media leaves the live playlists.
     const canContinue = session instanceof LiveSession && session.isShifted && !session.hasBroadcastEnded();
     if (canContinue && this.#startShiftedSession(Math.max(session.getPosition(), timeline.findEntry(session.nextSequence)?.start ?? -Infinity))) return;
     this.#startLiveSession(session?.nextSequence ?? 0);
+  }
+
+  /** Continues at resumeDate once the playlists and the recording are known. If neither has that date, a live session follows. */
+  #resumeSession() {
+    const {status, timeline, rewindDate} = this.channel;
+    if (status !== 'ended' && (status !== 'live' || rewindDate === undefined)) return;
+    this.#startShiftedSession(timeline.locateDate(this.#resumeDate));
+    this.#resumeDate = undefined;
+  }
+
+  /** Returns whether the session plays the recording of a broadcast that has ended, which the channel's timeline no longer describes. */
+  #isReplaying() {
+    return this.session instanceof RecordingSession && this.session.hasBroadcastEnded();
   }
 
   /** Starts a session once the target position is listed. */
@@ -98,9 +117,11 @@ export class LivePlayer extends Player {
 
   /** Returns false if neither the live playlists nor the recording have position. */
   #startShiftedSession(position) {
-    const {channel} = this, entry = channel.timeline.findEntryAt(position), origin = channel.timeline.locateDate(channel.rewindDate);
-    if (entry && (position >= this.#getWindowStart() || !(position >= origin))) this.startSession(LiveSession, channel, entry, position);
-    else if (position >= origin && position < channel.timeline.getEnd()) this.startSession(RecordingSession, channel.rewindURL, origin, position, channel);
+    const {channel} = this, {timeline} = channel, entry = timeline.findEntryAt(position), origin = timeline.locateDate(channel.rewindDate);
+    const broadcast = {channel, timeline, newestSequence: timeline.entries.at(-1)?.sequence};
+    if (this.#isReplaying()) this.startSession(RecordingSession, ...this.session.listRestartParameters(position));
+    else if (entry && (position >= this.#getWindowStart() || !(position >= origin))) this.startSession(LiveSession, channel, entry, position);
+    else if (position >= origin && position < timeline.getEnd()) this.startSession(RecordingSession, channel.rewindURL, origin, position, broadcast);
     else return false;
     return true;
   }
@@ -116,13 +137,14 @@ export class LivePlayer extends Player {
 
   getRange() {
     const {session, channel: {timeline, rewindDate}} = this;
+    if (this.#isReplaying()) return session.getRange();
     if (session?.timeline !== timeline || session instanceof NativeSession) return undefined;
     const end = this.#getLivePosition(), position = session.isShifted || this.video.paused ? Math.min(session.getPosition(), end) : end;
     return {start: Math.min(position, this.#getWindowStart(), ...[timeline.locateDate(rewindDate)].filter(Number.isFinite)), end, position};
   }
 
   seek(position) {
-    if (position > this.#getLivePosition() - liveMarginSeconds) this.goLive();
+    if (!this.#isReplaying() && position > this.#getLivePosition() - liveMarginSeconds) this.goLive();
     else if (!this.session.seek(position)) this.#startShiftedSession(position);
   }
 
@@ -201,9 +223,13 @@ export class RecordingPlayer extends Player {
     const {session, video} = this, recording = this.#recording;
     this.#position = session?.getPosition() ?? this.#position;
     this.#duration = session?.getDuration() || this.#duration;
-    if (session?.isOver() && !video.ended) { // The next check finds the reason.
+    if (finalStatuses.includes(recording.status)) {
+      this.closeSession();
+    } else if (session?.isOver() && !video.ended) { // The next check finds the reason.
       this.closeSession();
       recording.status = 'connecting';
+    } else if (session?.isRefused) { // The session continues unless the check is refused too.
+      [session.isRefused, recording.status] = [false, 'connecting'];
     } else if (!session && recording.status === 'ready') {
       this.restart();
     }

@@ -54,3 +54,6 @@ export function parseVariants(text) {
 
 /** Returns the date of a recording's first entry from its multivariant playlist, or NaN. */
 export const parseStartDate = (text) => Date.parse(text.match(/DATA-ID="sparecast\.start",VALUE="(.*?)"/)?.[1]) / 1000;
+
+/** Returns the directory r~ID of the recording whose variants a multivariant playlist lists, or undefined. */
+export const parseRecordingDirectory = (text) => text.match(/^(?!#).*?(r~[^/]+)\//m)?.[1];

@@ -145,10 +145,10 @@ export class LiveSession extends Stream {
     const {video, timeline} = this;
     this.#completeSeek();
     if (video.paused || video.playbackRate === 0 || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
-    const isMediaGone = timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
+    const isMediaGone = this.isRefused || timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
     const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#hasLaterMedia());
     if (video.ended || this.#isAtEnd()) this.#finish(this.hls.latestLevelDetails.endSN + 1);
-    else if (video.error) this.#finish(this.#getSequence() + 1);
+    else if (video.error || this.isRefused && this.isStarting) this.#finish(this.#getSequence() + 1);
     else if (isStuck) this.#finish(this.#getSequence());
 
     const lag = timeline.getTargetPosition() - this.getPosition();
@@ -196,17 +196,16 @@ export class RecordingSession extends Stream {
   isShifted = true;
   isStarting = true;
   hasFailed = false;
+  #url;
   #origin;
   #startPosition;
-  #channel;
-  #newestSequence;
+  #broadcast;
 
-  /** channel is set if the recording is that of its live broadcast. */
-  constructor(video, preferences, url, origin, position, channel) {
+  /** broadcast is set for a viewer who has rewound a channel. It holds the channel, its timeline and its newestSequence at that time. */
+  constructor(video, preferences, url, origin, position, broadcast) {
     super(video, preferences, {backBufferLength: 30});
-    [this.#origin, this.#startPosition, this.#channel] = [origin, position, channel];
-    this.timeline = channel?.timeline;
-    this.#newestSequence = this.timeline?.entries.at(-1).sequence;
+    [this.#url, this.#origin, this.#startPosition, this.#broadcast] = [url, origin, position, broadcast];
+    this.timeline = broadcast?.timeline;
     this.hls.once(Hls.Events.FRAG_BUFFERED, () => {
       this.isStarting = false;
       startPlayback(video, preferences);
@@ -228,7 +227,17 @@ export class RecordingSession extends Stream {
   }
 
   hasBroadcastEnded() {
-    return this.timeline !== this.#channel.timeline || this.timeline.endedSequence >= this.#newestSequence;
+    return this.timeline !== this.#broadcast.channel.timeline || this.timeline.endedSequence >= this.#broadcast.newestSequence;
+  }
+
+  getRange() {
+    const position = this.getPosition();
+    return {start: this.#origin, end: Math.max(position, this.#origin + this.getDuration()), position};
+  }
+
+  /** Returns the constructor's last parameters for a session of the same recording at position. */
+  listRestartParameters(position) {
+    return [this.#url, this.#origin, position, this.#broadcast];
   }
 
   seek(position) {

@@ -2,10 +2,12 @@
 import {applyToken} from './address.js';
 import {getVariantID, parseVariants} from './playlist.js';
 
+const isRefusal = (response) => response?.code >= 400 && response.code < 500;
+
 /** The buffer plays on through a lost connection or a server's failure, so only a refusal is final. */
 function createLoadPolicy(firstByteTimeoutSeconds) {
   const retry = {maxNumRetry: Infinity, retryDelayMs: 100, maxRetryDelayMs: 500};
-  const shouldRetry = (_config, _count, _isTimeout, response) => !(response?.code >= 400 && response.code < 500);
+  const shouldRetry = (_config, _count, _isTimeout, response) => !isRefusal(response);
   return {default: {maxTimeToFirstByteMs: firstByteTimeoutSeconds * 1000, maxLoadTimeMs: 20_000, timeoutRetry: retry, errorRetry: {...retry, shouldRetry}}};
 }
 
@@ -35,6 +37,8 @@ export class Stream {
   variants = [];
   fragment;
   hls;
+  /** Whether a request has got a status 4xx since the last successful playlist. hls.js may retry it without end. */
+  isRefused = false;
 
   /** Subclasses may override editMultivariant, editMedia and reportError. They call load once they are initialized. */
   constructor(video, preferences, configuration) {
@@ -47,6 +51,8 @@ export class Stream {
       manifestLoadPolicy: createLoadPolicy(13), playlistLoadPolicy: createLoadPolicy(13), fragLoadPolicy: createLoadPolicy(3), ...configuration,
     });
     hls.on(Hls.Events.FRAG_CHANGED, (_, {frag}) => this.fragment = frag);
+    hls.on(Hls.Events.ERROR, (_, {response}) => this.isRefused ||= isRefusal(response));
+    hls.on(Hls.Events.LEVEL_LOADED, () => this.isRefused = false);
   }
 
   /** startTime is a time of the video element, or -1 for that of the playlist. */
@@ -90,6 +96,16 @@ export class Stream {
   /** Returns the variant that hls.js has loaded for the playback position. */
   getSelectedVariant() {
     return this.variants.find(({id}) => this.fragment && id === getVariantID(this.hls.levels[this.fragment.level].uri));
+  }
+
+  /**
+   * Returns why the selected variant has a gap at the playback position, or undefined. Only a complete segment has
+   * that tag, so the latest playlist is read, and the predecessor stands in for an open segment.
+   */
+  findGapReason() {
+    const {sn, level} = this.fragment;
+    const {tagList} = this.hls.levels[level].details?.fragments.findLast((listed) => listed.sn <= sn) ?? this.fragment;
+    return tagList.find(([tag]) => tag === 'EXT-X-SPARECAST-GAP')?.[1].replace('REASON=', '');
   }
 
   /**

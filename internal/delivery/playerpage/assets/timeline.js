@@ -115,6 +115,11 @@ export class Timeline {
     return newest?.start + date - newest?.date;
   }
 
+  /** Returns the date of a position of the newest broadcast, or NaN. */
+  computeDate(position) {
+    return position - this.locateDate(0);
+  }
+
   getBroadcasterPosition() {
     return Math.max(...this.#listings.listPositions());
   }
