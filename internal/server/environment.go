@@ -45,6 +45,7 @@ type Metadata interface {
 	HasStalledMember() bool
 	IsFull() bool
 	ForceRecovery(ctx context.Context) error
+	EvictMember(ctx context.Context, name string) error
 	RenewCertificate(certificate, key []byte) error
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -19,7 +20,8 @@ import (
 const recoveryTimeout = 3 * timing.Session
 
 // requireOperator is RequireAdmin, except that a server that has started without a quorum accepts the tokens
-// that were valid when it last ran. If it has never run, it accepts the configured token for reading.
+// that were valid when it last ran. If it has saved none, as after release 0.2, the configured token may be revoked:
+// that suffices for reading, and a change also needs a proof of the cluster secret.
 func (s *server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
 	requireAdmin := s.admin.RequireAdmin(next)
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -30,9 +32,14 @@ func (s *server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
 		secret := httpapi.GetBearerToken(r)
 		saved, err := s.environment.ReadFile(s.getSavedTokensPath())
 		isConfigured := secret != "" && subtle.ConstantTimeCompare([]byte(secret), []byte(s.secrets.AdminToken)) == 1 && s.revocations.IsValid(secret)
-		if registry.ContainsAdminToken(saved, secret) || (errors.Is(err, fs.ErrNotExist) && isConfigured && r.Method == http.MethodGet) {
+		isUnverified := errors.Is(err, fs.ErrNotExist) && isConfigured
+		hasProof := s.secrets.ClusterSecret != "" && hmac.Equal([]byte(r.Header.Get(admin.RecoveryProofHeader)), []byte(admin.ComputeRecoveryProof(s.secrets.ClusterSecret)))
+		switch {
+		case registry.ContainsAdminToken(saved, secret), isUnverified && (r.Method == http.MethodGet || hasProof):
 			next(w, r)
-		} else { // The token may be newer than this server's copy.
+		case isUnverified:
+			httpapi.WriteError(w, http.StatusServiceUnavailable, errors.New("this server has no quorum and no record of the admin tokens; run the command with the client.yaml beside cluster.secret"))
+		default: // The token may be newer than this server's copy.
 			httpapi.WriteError(w, http.StatusServiceUnavailable, errors.New("this server has no quorum, and did not know the admin token when it last ran; use another server"))
 		}
 	}

@@ -63,7 +63,7 @@ func (c clusterSettings) describe() string {
 func (s *server) writeSettings(ctx context.Context, settings clusterSettings, revision int64) (stored clusterSettings, err error) {
 	value, _ := json.Marshal(settings) // No field can fail.
 	transaction := kv.Transaction{Conditions: []kv.Condition{{Key: etcd.SettingsKey, Revision: revision}}, Puts: []kv.Entry{{Key: etcd.SettingsKey, Value: value}}}
-	if settings.FormatVersion == wire.LatestVersion {
+	if settings.RequiredVersion == wire.LatestVersion {
 		transaction.Puts = append(transaction.Puts, kv.Entry{Key: etcd.MinVersionKey, Value: []byte{wire.LatestVersion}})
 	}
 	results, _, err := s.metadata.Commit(ctx, transaction)

@@ -78,18 +78,33 @@ func (s *server) advanceFormat(ctx context.Context, target byte, check func(cont
 	return version, err
 }
 
-// checkAllServersUpgraded also asks the servers that are not live, because they may return.
+// checkAllServersUpgraded also asks the servers that are not live, because they may return. A member that
+// 'server remove' has forgotten loses its identity instead. After the first step, etcd.MinVersionKey denies it another.
 func (s *server) checkAllServersUpgraded(ctx context.Context) error {
 	if s.config.MetadataOnly {
 		return errors.New("a server with metadata_only does not watch the registered servers")
 	}
 	view, _ := s.membership.GetView()
-	return checkEachServer(ctx, s.listPeerURLs(view.Servers), func(ctx context.Context, name, peerURL string) error {
+	peerURLs, removed := s.listPeerURLs(view.Servers), []string{}
+	for _, member := range s.metadata.GetStatus().Members {
+		_, isRegistered := view.FindServer(cluster.ComputeServerID(member.Name))
+		if member.State == etcd.StateUnreachable && !isRegistered && s.addresses.Find(member.Name).PeerURL == "" {
+			delete(peerURLs, member.Name)
+			removed = append(removed, member.Name)
+		}
+	}
+	err := checkEachServer(ctx, peerURLs, func(ctx context.Context, name, peerURL string) error {
 		if version, err := getLatestVersion.Call(ctx, s.peerClient, peerURL, struct{}{}); version < wire.LatestVersion {
 			return fmt.Errorf("server %q may run an older release: %w", name, err)
 		}
 		return nil
 	})
+	for _, name := range removed {
+		if err == nil {
+			err = s.metadata.EvictMember(ctx, name)
+		}
+	}
+	return err
 }
 
 // checkNoOldServerRuns fails if a server cannot read wire.MinWrittenVersion. One that does not answer counts as stopped,

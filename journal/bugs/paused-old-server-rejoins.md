@@ -4,7 +4,7 @@
 - **Symptom.** A server of 0.3.1 was paused, the others were upgraded, and `server remove` let the format version rise. It then resumed, registered again and passed `/readyz`.
   Its next write of a channel dropped the fields that it did not know, among them `playback_policy`.
 - **Cause.** Only a start compared the format version with the release's.
-- **Fix.** The commit that raises the version also writes `min-format-version`. A member wraps each transaction of a caller older than itself in a comparison with that key, so the check and the write have one revision.
+- **Fix.** The first of the two commits that raise the version also writes `min-format-version`. A member wraps each transaction of a caller older than itself in a comparison with that key, so the check and the write have one revision.
   The leader applies the same check to a member that asks to join. The old process loses its heartbeat, fails `/readyz`, and logs "run a newer release".
   The key of the cluster's settings is exempt, because every release learns from it at its start that it must exit.
 

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -98,6 +99,34 @@ func TestOperatorResumesAfterAPowerLoss(t *testing.T) {
 	}
 	c.uploadSegment(servers[1].URL, "finals", streamKey, 1)
 	require.Equal(t, oldPaths[0], c.waitForSegments(servers[0].URL, "finals", 2)[0])
+}
+
+// Release 0.2 has saved no admin tokens, so the configured one may be revoked.
+func TestRecoveryWithoutSavedTokensNeedsTheClusterSecret(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	servers := c.GetServers()
+	for _, server := range servers {
+		require.NoError(t, server.Pause())
+	}
+	for _, server := range servers {
+		server.Kill()
+	}
+	for _, server := range servers[:2] {
+		require.NoError(t, os.RemoveAll(filepath.Join(server.Config.DataDirectory, "admin-tokens-v2.json")))
+		require.NoError(t, server.Start())
+	}
+	c.waitUntil("the status asks for an operator", func() bool {
+		status, _ := c.Admin.GetStatus(t.Context())
+		return status.Metadata.NeedsOperator
+	})
+	for _, proof := range []string{"", admin.ComputeRecoveryProof("another secret")} {
+		response := c.sendRequest(http.MethodPost, servers[0].URL+"/v1/metadata/recover?accept_data_loss=true", "", "Authorization", "Bearer "+c.AdminToken, admin.RecoveryProofHeader, proof)
+		require.Equal(t, http.StatusServiceUnavailable, response.status)
+		require.Contains(t, response.body, "cluster.secret")
+	}
+	c.runCommand("server", "recover", "--accept-data-loss")
+	require.NoError(t, servers[0].WaitUntilReady(t.Context()))
 }
 
 func (c *testCluster) waitUntilReady() {

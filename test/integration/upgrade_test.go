@@ -18,6 +18,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -215,6 +216,27 @@ func TestUpgradeBesideAnOldServerIsRefused(t *testing.T) {
 	}
 	c.restartServers(binaryPath, other)
 	requireSameData()
+	c.waitForLatestFormat()
+}
+
+func TestRemovedMemberDoesNotBlockTheUpgrade(t *testing.T) {
+	if requireReleaseBinary(t) {
+		t.Skip("this release cannot be upgraded one server at a time")
+	}
+	c := startCluster(t, localcluster.Options{Binary: *releaseBinary, OmitsDefaults: true, ServerCount: 5, MemberCount: 5})
+	dead := c.GetServers()[4]
+	dead.Kill()
+	c.waitUntil("the dead member has no vote", func() bool {
+		return slices.ContainsFunc(c.getStatus().Metadata.Members, func(member admin.MemberStatus) bool {
+			return member.Name == dead.Name && member.Role == admin.EtcdLearner
+		})
+	})
+	for _, server := range c.GetServers()[:4] {
+		c.restartServers(binaryPath, server)
+		c.waitUntil(server.Name+" is ready", func() bool { return server.IsReady(t.Context()) })
+	}
+	require.Less(t, c.getStatus().FormatVersion, wire.LatestVersion)
+	c.runCommand("server", "remove", dead.Name)
 	c.waitForLatestFormat()
 }
 

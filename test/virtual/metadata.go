@@ -297,4 +297,6 @@ func (c *metadataClient) IsFull() bool { return false }
 
 func (c *metadataClient) ForceRecovery(context.Context) error { return errors.ErrUnsupported }
 
+func (c *metadataClient) EvictMember(context.Context, string) error { return errors.ErrUnsupported }
+
 func (c *metadataClient) RenewCertificate(_, _ []byte) error { return errors.ErrUnsupported }

@@ -6,6 +6,7 @@ package etcd
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -20,7 +21,7 @@ import (
 
 const (
 	// MinVersionKey holds one byte. From the commit that writes it, a server whose wire.LatestVersion is lower
-	// can neither commit nor add its member to the group. Before that commit, every running member must have that version.
+	// can neither commit nor add its member to the group. Before the format version rises, every member that can still run must have that version.
 	MinVersionKey = "min-format-version"
 	// SettingsKey is exempt from MinVersionKey: every release learns at its start, from a conditional write of this key, why it must exit.
 	SettingsKey = "v1/cluster-settings"
@@ -84,6 +85,21 @@ func runFenced(version byte, request *pb.TxnRequest, run func(*pb.TxnRequest) (*
 	nested := response.Responses[0].GetResponseTxn()
 	nested.Header = response.Header
 	return nested, nil
+}
+
+// EvictMember replaces the identity of an unreachable member without a vote, so that it cannot run in the group
+// before it has passed checkVersion.
+func (s *Store) EvictMember(ctx context.Context, name string) error {
+	latest := s.poller.getReports()
+	leader := latest.findLeader()
+	if leader == nil || latest[name] != nil || leader.Configuration[leader.Configuration.findID(name)] {
+		return fmt.Errorf("member %q is reachable or has a vote, or the group has no leader", name)
+	}
+	request := newDemotion(name, leader.Configuration)
+	if request.OldID == 0 { // The leader only confirms that the member has no identity.
+		request.NewID = 0
+	}
+	return requestReplacement(ctx, &s.options, leader, request)
 }
 
 // checkVersion fails if MinVersionKey excludes a server with that wire.LatestVersion.

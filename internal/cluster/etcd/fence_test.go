@@ -61,3 +61,28 @@ func TestServerBelowTheFormatVersionIsFenced(t *testing.T) {
 	})
 	waitUntilHealthy(t, startServer(t, specs[2]).Store)
 }
+
+func TestEvictionReplacesOnlyAnAbsentMember(t *testing.T) {
+	t.Parallel()
+	specs := createSpecs(t, 3)
+	servers := startServers(t, specs)
+	waitUntilHealthy(t, servers[0].Store)
+	name := specs[2].Name
+	require.Error(t, servers[0].EvictMember(t.Context(), name))
+
+	servers[2].stop()
+	findID := func() (id memberID) {
+		testenv.WaitUntil(t, testTimeout, "the stopped member has no vote", func() bool {
+			leader := servers[0].poller.fetchReports(t.Context(), reportTimeout).findLeader()
+			if leader != nil {
+				id = leader.Configuration.findID(name)
+			}
+			return id != 0 && !leader.Configuration[id]
+		})
+		return id
+	}
+	formerID := findID()
+	testenv.WaitUntil(t, testTimeout, "the member is evicted", func() bool { return servers[0].EvictMember(t.Context(), name) == nil })
+	testenv.WaitUntil(t, testTimeout, "the member has another identity", func() bool { return findID() != formerID })
+	waitUntilHealthy(t, startServer(t, specs[2]).Store)
+}

@@ -148,6 +148,12 @@ func (c *Client) RemoveServer(ctx context.Context, name string) error {
 
 // ForceRecovery resumes the metadata store without an unreachable member, and accepts the loss of its newer commits.
 func (c *Client) ForceRecovery(ctx context.Context) error {
-	_, err := callAPI[any](ctx, c, request{method: http.MethodPost, path: "/v1/metadata/recover?accept_data_loss=true", timeout: bulkTimeout})
+	header := http.Header{}
+	if c.options.LoadSeed != nil {
+		if credentials, err := c.options.LoadSeed(); err == nil { // A server that needs the proof says so.
+			header.Set(RecoveryProofHeader, ComputeRecoveryProof(credentials.ClusterSecret))
+		}
+	}
+	_, err := callAPI[any](ctx, c, request{method: http.MethodPost, path: "/v1/metadata/recover?accept_data_loss=true", header: header, timeout: bulkTimeout})
 	return err
 }

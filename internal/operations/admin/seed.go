@@ -30,6 +30,16 @@ func (c SeedCredentials) computeProof() string {
 	return hex.EncodeToString(signature.Sum(nil))
 }
 
+// RecoveryProofHeader holds the result of ComputeRecoveryProof.
+const RecoveryProofHeader = "Sparecast-Recovery-Proof"
+
+// ComputeRecoveryProof shows knowledge of the cluster secret to a server that cannot tell which admin tokens are revoked.
+func ComputeRecoveryProof(clusterSecret string) string {
+	signature := hmac.New(sha256.New, []byte(clusterSecret))
+	signature.Write([]byte("recover"))
+	return hex.EncodeToString(signature.Sum(nil))
+}
+
 // NewSeedHandler serves POST /v1/seed, the only admin route that takes no admin token.
 func (h *Handler) NewSeedHandler(clusterSecret string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
