@@ -939,7 +939,7 @@ paths:
       summary: List a page of the attached workers, by ID
       parameters:
         - {name: pool, in: query, schema: {type: string}}
-        - {name: search, in: query, description: A part of the name., schema: {type: string}}
+        - {name: search, in: query, description: "A part of the name, in any case.", schema: {type: string}}
         - {name: after, in: query, description: "The previous page's `next`.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 25000, default: 100}}
       responses:
@@ -1041,6 +1041,7 @@ paths:
       summary: Resume without an unreachable etcd member that may hold the last commits
       description: Commits that only an unreachable member holds are lost. A server that has started without a quorum accepts the admin tokens that it knew when it last ran.
       parameters:
+        - {name: Sparecast-Recovery-Proof, in: header, description: "The hexadecimal HMAC-SHA256 of `recover` under the cluster secret. A server that has saved no tokens, as after release 0.2, needs it beside its configured admin token.", schema: {type: string}}
         - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
       responses:
         "204": {description: The metadata store has a leader.}

@@ -23,6 +23,12 @@ test('asks for the token, and refuses a wrong one', async () => {
   await page.getByLabel('Admin token').waitFor();
 });
 
+test('refuses a read token on the form', async () => {
+  await page.getByLabel('Admin token').fill((await callAPI('POST', '/v1/tokens', {role: 'read'})).token);
+  await page.keyboard.press('Enter');
+  await waitForText('#sign-in-error', 'needs an admin token');
+});
+
 test('shows nothing to a token that no server has accepted', async () => {
   await page.goto(`${baseURL}/#token=${manifest.admin_token}`);
   await waitForText('#channels', 'demo-1');
@@ -101,6 +107,23 @@ test('draws the planned order from economy settings to the protected channels', 
     await page.route('**/v1/status', (route) => route.fulfill({json: {...status, channels: {live: 10, total: 10}, cut_line: {...line, ...change}}}));
     await waitForText('#cut-line', expected);
   }
+  await page.unrouteAll();
+});
+
+test('names economy settings in the rows of the channels below the cut line', async () => {
+  const status = await callAPI('GET', '/v1/status');
+  await callAPI('PUT', '/v1/viewers', {viewers: {'demo-1': 10, 'demo-2': 20}});
+  const line = {...status.cut_line, has_economy: true, protected: false, rendition: undefined, economy_channel_count: 1, priority: 0, viewers: 15};
+  await page.route('**/v1/status', (route) => route.fulfill({json: {...status, channels: {live: 2, total: 2}, cut_line: line}}));
+  await waitForText('#channels tr', /demo-1.*Full ladder, with economy settings/);
+  await waitForText('#channels tr', /demo-2.*Full ladder$/);
+  await page.unrouteAll();
+});
+
+test('interrupts the line of the capacity where samples are missing', async () => {
+  const sample = {capacity: 5, demand: 5, admitted: 5, worker_count: 1, renditions: []};
+  await page.route('**/v1/status/history', (route) => route.fulfill({json: {interval_seconds: 4, samples: [40, 36, 4, 0].map((age) => ({...sample, age_seconds: age}))}}));
+  await page.waitForFunction(() => document.querySelector('#capacity .line').getAttribute('d').replace(/[^ML]/g, '') === 'MLML');
   await page.unrouteAll();
 });
 
@@ -201,7 +224,7 @@ test('reports a stopped server, a lost quorum and a lost connection', async () =
   await waitForText('#servers tr', /server-1.*No quorum/);
   await waitForText('#channels-notice', /Cannot list the channels.*majority.*last current at \d\d:/);
   await waitForText('#connection', /last current at \d\d:/);
-  assert.ok(await getOpacity('#figures') < 1 && await getOpacity('#channels') < 1);
+  for (const id of ['figures', 'channels', 'workers', 'usage', 'settings', 'signing-keys', 'ladders']) assert.ok(await getOpacity(`#${id}`) < 1, `${id} is not dimmed`);
   for (const text of [await page.locator('#members tr', {hasText: /server-[12]/}).allInnerTexts(), (await getStatusText()).match(/^server-[12].*/gm)]) {
     assert.doesNotMatch(text.join(), /learner/);
   }

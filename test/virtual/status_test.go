@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 )
@@ -27,6 +28,23 @@ func TestStatusDoesNotBlameTheSurvivorOfTwoCrashes(t *testing.T) {
 		}
 		_, metrics := c.FetchURL(survivor.URL+"/metrics", time.Second)
 		require.Contains(t, metrics, "\nsparecast_server_slow 0\n")
+	})
+}
+
+func TestBanIsTheReasonForTheEndOfNumberedSegments(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+		c := numberedClient{cluster, createChannel(cluster, "news")}
+		for _, broadcast := range []string{"first", "second"} {
+			require.Equal(t, http.StatusCreated, c.uploadSegment(c.Servers[0], broadcast, 0, "&takeover=true", ""))
+			time.Sleep(2 * time.Second)
+		}
+		_, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{Disabled: new(true)})
+		require.NoError(t, err)
+		c.WaitUntil("the ban is the reason", func() bool {
+			detail, _ := c.Admin.GetChannel(t.Context(), "news")
+			return detail.EndReason == "the channel was banned"
+		})
 	})
 }
 

@@ -94,6 +94,13 @@ func (r *Registry) RecordDisconnect(id channel.ID, broadcast, reason string) {
 	}
 }
 
+// RecordEnd stores, in the background, why broadcast has ended, for a publisher without a connection.
+func (r *Registry) RecordEnd(id channel.ID, broadcast, reason string) {
+	r.statuses.mutex.Lock()
+	defer r.statuses.mutex.Unlock()
+	r.statuses.enqueueLocked(getEndKey(id), channel.Disconnect{Time: time.Now().UTC(), Reason: reason, Broadcast: broadcast})
+}
+
 func (s *statusRecorder) takeBatch(maxCount int) map[string]any {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -103,6 +103,9 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	if update.Disabled != nil && *update.Disabled && !result.IsCreated {
+		h.recordBanAsEnd(r.Context(), result.Channel.ID)
+	}
 	status := http.StatusOK
 	if result.IsCreated {
 		status = http.StatusCreated

@@ -61,6 +61,14 @@ func (h *Handler) describeChannel(ctx context.Context, id channel.ID) (timeline.
 	return h.describer.DescribeChannel(ctx, id)
 }
 
+// recordBanAsEnd follows a ban's commit. The announced state lags the owner's at a broadcast's start and at its end, so either counts.
+func (h *Handler) recordBanAsEnd(ctx context.Context, id channel.ID) {
+	_, isAnnounced := h.registry.GetLiveState(id)
+	if description, err := h.describeChannel(ctx, id); err == nil && description.Broadcast != "" && (description.Live || isAnnounced) {
+		h.registry.RecordEnd(id, description.Broadcast, "the channel was banned")
+	}
+}
+
 // explainEnd returns why broadcast has ended. The last disconnect may be that of another publisher.
 func explainEnd(broadcast string, status registry.PublisherStatus) string {
 	switch {

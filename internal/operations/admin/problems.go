@@ -121,7 +121,11 @@ func (d *diagnosis) checkServers() {
 			downNames = append(downNames, server.Name)
 		}
 		if server.Slow && server.Live && !isCutOff {
-			d.addProblem(SeverityWarning, "Server slow", "The links of %s are slow or lossy, or its peer URL is wrong, so the others have its work.", server.Name)
+			text := "The links of %s are slow or lossy, so the others have its work."
+			if server.Error != "" { // A server that has died counts as live until its heartbeats are overdue.
+				text = "The others have the work of %s, which does not answer. Unless it has just stopped, check its links and its peer URL."
+			}
+			d.addProblem(SeverityWarning, "Server slow", text, server.Name)
 		}
 		if server.Bottleneck != "" {
 			saturatedNames[server.Bottleneck] = append(saturatedNames[server.Bottleneck], server.Name)

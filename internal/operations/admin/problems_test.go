@@ -36,15 +36,18 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		`^critical 2 servers down: [^|]*$`: func(s *Status) { // The loss of the quorum shows later.
 			s.Servers[0].Slow, s.Servers[1].Error, s.Servers[2].Error = true, "refused", "refused"
 		},
-		`^critical Operator needed: .*recover.*s3 may hold`:                     func(s *Status) { s.Metadata.NeedsOperator, s.Metadata.Problem = true, "s3 may hold commits" },
-		`^warning Member learner: .* s2 does not count`:                         func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLearner },
-		`^warning Member lagging: .* s2 does not count`:                         func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLagging },
-		`^warning Member damaged: .* s2 runs from memory`:                       func(s *Status) { s.Metadata.Members[1].Error = "disk is damaged" },
-		`^warning Member stopped: .* s2 is stopped: damaged`:                    func(s *Status) { s.Metadata.Members[1].State, s.Metadata.Members[1].Error = "stopped", "damaged" },
-		`^critical Shards without an owner: .* 2 of 6 `:                         func(s *Status) { s.Servers[0].ShardCount = 0 },
-		`^critical 2 shards failed: Server s2 .*\[3 4\].* Shard 3: checksum`:    func(s *Status) { s.Servers[1].FailedShards = map[int]string{3: "checksum", 4: "size"} },
-		`^warning Copies missing or unverified: .* 7 stored segments`:           func(s *Status) { s.Servers[2].UnderReplicated = 7 },
-		`^warning Server slow: .* s3`:                                           func(s *Status) { s.Servers[2].Draining, s.Servers[2].Slow = true, true },
+		`^critical Operator needed: .*recover.*s3 may hold`:                  func(s *Status) { s.Metadata.NeedsOperator, s.Metadata.Problem = true, "s3 may hold commits" },
+		`^warning Member learner: .* s2 does not count`:                      func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLearner },
+		`^warning Member lagging: .* s2 does not count`:                      func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLagging },
+		`^warning Member damaged: .* s2 runs from memory`:                    func(s *Status) { s.Metadata.Members[1].Error = "disk is damaged" },
+		`^warning Member stopped: .* s2 is stopped: damaged`:                 func(s *Status) { s.Metadata.Members[1].State, s.Metadata.Members[1].Error = "stopped", "damaged" },
+		`^critical Shards without an owner: .* 2 of 6 `:                      func(s *Status) { s.Servers[0].ShardCount = 0 },
+		`^critical 2 shards failed: Server s2 .*\[3 4\].* Shard 3: checksum`: func(s *Status) { s.Servers[1].FailedShards = map[int]string{3: "checksum", 4: "size"} },
+		`^warning Copies missing or unverified: .* 7 stored segments`:        func(s *Status) { s.Servers[2].UnderReplicated = 7 },
+		`^warning Server slow: .* s3`:                                        func(s *Status) { s.Servers[2].Draining, s.Servers[2].Slow = true, true },
+		`^critical 1 server down: .*\|warning Server slow: .* s3, which does not answer. Unless it has just stopped`: func(s *Status) {
+			s.Servers[2].Slow, s.Servers[2].Error = true, "refused"
+		},
 		`^critical Disk failing: .* s3`:                                         func(s *Status) { s.Servers[2].DiskFailing = true },
 		`^critical Only one server: `:                                           func(s *Status) { s.Servers, s.ShardCount = s.Servers[:1], 2 },
 		`^warning No controller: .* 9 s old`:                                    func(s *Status) { s.LoadAgeSeconds = 9 },

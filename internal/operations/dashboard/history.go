@@ -8,6 +8,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
@@ -73,7 +74,11 @@ func (h *History) clear() {
 	h.samples, h.counters = nil, nil
 }
 
+// record leaves a hole while the controller's figures are outdated. The next sample counts the entries of that period.
 func (h *History) record(status admin.Status) {
+	if !status.HasQuorum || status.IsStarting || status.LoadAgeSeconds > timing.Failover.Seconds() {
+		return
+	}
 	sample := Sample{
 		Capacity: status.Capacity, Demand: status.Demand, Admitted: status.Admitted, WorkerCount: status.CountWorkers(),
 		Renditions: make([]admin.RenditionStatus, len(status.Renditions)), time: time.Now(),

@@ -14,7 +14,7 @@ import (
 const noAnswer = -1
 
 func buildStatus(publishedByServer map[string]int64) admin.Status {
-	status := admin.Status{Renditions: []admin.RenditionStatus{{Name: "160p30"}}}
+	status := admin.Status{HasQuorum: true, Renditions: []admin.RenditionStatus{{Name: "160p30"}}}
 	for name, published := range publishedByServer {
 		server := admin.ServerStatus{Name: name}
 		if published != noAnswer {
@@ -45,11 +45,19 @@ func TestHistoryCountsEachEntryOnce(t *testing.T) {
 	}
 }
 
+func TestHistoryOmitsOutdatedFigures(t *testing.T) {
+	var history History
+	for _, status := range []admin.Status{{}, {HasQuorum: true, IsStarting: true}, {HasQuorum: true, LoadAgeSeconds: 30}} {
+		history.record(status)
+		require.Empty(t, history.GetTimeline().Samples, "%+v", status)
+	}
+}
+
 func TestHistoryKeepsTenMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var history History
 		require.NotNil(t, history.GetTimeline().Samples)
-		go history.Run(t.Context(), func(context.Context) *admin.Status { return &admin.Status{Capacity: 5} })
+		go history.Run(t.Context(), func(context.Context) *admin.Status { return &admin.Status{HasQuorum: true, Capacity: 5} })
 		time.Sleep(time.Hour + time.Second)
 		samples := history.GetTimeline().Samples
 		require.Len(t, samples, 150)

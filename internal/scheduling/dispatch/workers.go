@@ -83,7 +83,7 @@ func (d *Dispatcher) ListWorkers(query lending.WorkerQuery) (page lending.Worker
 		}
 	}
 	for _, s := range sessions {
-		if cmp.Or(query.Pool, s.identity.Pool) != s.identity.Pool || !strings.Contains(s.identity.Name, query.Search) {
+		if cmp.Or(query.Pool, s.identity.Pool) != s.identity.Pool || !strings.Contains(strings.ToLower(s.identity.Name), strings.ToLower(query.Search)) {
 			continue
 		}
 		if page.Total++; s.listedID > query.After && (boundary == "" || s.listedID < boundary) {

@@ -70,7 +70,7 @@ async function fetchJSON(path, signal, method = "GET") {
   if (response.ok) {
     return body;
   }
-  if (response.status === 401) {
+  if (response.status === 401 || response.status === 403) {
     throw new AuthenticationError(`The server refused the token: ${body.error}.`);
   }
   const isUnavailable = body.error?.startsWith(STORE_UNAVAILABLE);
@@ -118,7 +118,7 @@ export const fetchHealth = (name, signal) => fetchJSON(`/v1/channels/${encodeURI
 /** @type {(name: string, signal: AbortSignal) => Promise<{token: string}>} */
 export const createPlaybackToken = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/playback-tokens`, signal, "POST");
 
-/** @type {(query: URLSearchParams, signal: AbortSignal) => Promise<{workers: AttachedWorker[], total: number, missing_servers?: string[]}>} */
+/** @type {(query: URLSearchParams, signal: AbortSignal) => Promise<{workers: AttachedWorker[], total: number, next?: string, missing_servers?: string[]}>} */
 export const fetchWorkers = (query, signal) => fetchJSON(`/v1/workers?${query}`, signal);
 
 /** @type {(signal: AbortSignal) => Promise<{pools: {name: string}[]}>} */

@@ -2,12 +2,13 @@
 
 import { fetchChannel, fetchChannels, fetchLadders } from "./api.js";
 import { createChannelState, createSegmentGrid, diagnoseChannel } from "./channel.js";
+import { describeEconomy } from "./diagnosis.js";
 import { createElement, createTable, getElement, setContent } from "./dom.js";
 import { formatCount } from "./format.js";
 import { buildAddress, readFragment, updateFragment } from "./fragment.js";
 import { clearThumbnails, createThumbnail, refreshThumbnails } from "./thumbnails.js";
 
-/** @import { Channel, ChannelDetail, ChannelPage } from "./api.js" */
+/** @import { Channel, ChannelDetail, ChannelPage, Status } from "./api.js" */
 
 const PAGE_SIZE = 15;
 const SEARCH_DELAY_MS = 60;
@@ -18,6 +19,13 @@ const controls = /** @type {(HTMLInputElement | HTMLSelectElement)[]} */ ([...fo
 let nextCursor;
 /** @type {Map<string, ChannelDetail>} The details of the current page, by channel name. */
 let details = new Map();
+/** @type {Status | undefined} */
+let clusterStatus;
+
+/** @param {Status} status Its cut line applies from the list's next refresh. */
+export function setClusterStatus(status) {
+  clusterStatus = status;
+}
 
 /** Returns the cursor of each page after the first, up to the current one. */
 const getCursors = () => readFragment().getAll("after");
@@ -89,7 +97,8 @@ function createDiagnosis({ name }) {
   const notices = detail ? diagnoseChannel(detail) : [];
   if (detail?.live && notices.length === 0) {
     const isCapped = detail.segments.at(-1)?.renditions.some(({ state }) => state === "not_applicable");
-    return createElement("span.muted", {}, isCapped ? "Full ladder up to the source's size" : "Full ladder");
+    const economy = clusterStatus && describeEconomy(detail, clusterStatus);
+    return createElement("span.muted", {}, isCapped ? "Full ladder up to the source's size" : "Full ladder", economy && createElement("strong.text.shed", {}, `, ${economy}`));
   }
   return notices.map(({ color, title, text }) => createElement("div", {}, createElement(`strong.text.${color}`, {}, title), " ", text));
 }

@@ -47,7 +47,7 @@ export function createChart({ samples, interval_seconds: interval }, { label, un
     d: samples.map((sample) => traceColumn(sample, sumAreas(sample, index), sumAreas(sample, index + 1))).join(""),
   }));
   const linePath = line && createElement(`path.line.${line.color}`, {
-    d: samples.map((sample, index) => `${index === 0 ? "M" : "L"}${getX(sample) - interval / 2},${getY(line.getValue(sample))}`).join(""),
+    d: samples.map((sample, index) => `${samples[index - 1]?.age_seconds - sample.age_seconds < 2 * interval ? "L" : "M"}${getX(sample) - interval / 2},${getY(line.getValue(sample))}`).join(""),
   });
   const tooltips = samples.map((sample) => createElement("rect.tooltip", { x: getX(sample) - interval, width: interval, height: VIEW_HEIGHT },
     createElement("title", {}, `${formatAge(sample.age_seconds)}\n${describeSample(sample)}`)));

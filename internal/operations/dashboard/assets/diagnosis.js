@@ -3,7 +3,7 @@
 import { formatList, formatQuantity, formatShare } from "./format.js";
 
 /**
- * @import { ChannelDetail, Entry, RenditionCounts, Status, Timeline } from "./api.js"
+ * @import { Channel, ChannelDetail, Entry, RenditionCounts, Status, Timeline } from "./api.js"
  * @import { Notice } from "./dom.js"
  */
 
@@ -31,6 +31,16 @@ export const countWorkers = (status) => status.servers.reduce((sum, server) => s
 
 /** @param {Status} status */
 export const describeCutLine = (status) => `Shed: ${status.cut_line.description}.`;
+
+/**
+ * Returns whether a live channel has economy settings, in words, or "". The status omits the tie-break between channels of the line's rank.
+ * @type {(channel: Channel, status: Status) => string}
+ */
+export function describeEconomy(channel, { cut_line: line, channels }) {
+  const order = line.economy_channel_count === 0 ? 1 : line.economy_channel_count >= channels.live ? -1
+    : Number(channel.protected) - Number(line.protected) || (line.rendition ? -1 : channel.priority - line.priority || channel.viewers - line.viewers);
+  return order < 0 ? "with economy settings" : order === 0 ? "at the cut line for economy settings" : "";
+}
 
 const SEVERITY_COLORS = { critical: "missed", warning: "shed", info: "inactive" };
 

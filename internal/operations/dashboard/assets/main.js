@@ -2,12 +2,12 @@
 
 import { AuthenticationError, createPlaybackToken, deleteToken, fetchChannel, fetchChannelHistory, fetchHealth, fetchStatus, fetchTimeline, getToken, setToken } from "./api.js";
 import { createChannelDetail } from "./channel.js";
-import { clearChannelDetails, connectChannelControls, refreshChannels, refreshLadders } from "./channels.js";
+import { clearChannelDetails, connectChannelControls, refreshChannels, refreshLadders, setClusterStatus } from "./channels.js";
 import { renderCluster, renderLostConnection } from "./cluster.js";
 import { clearAllContent, getElement, setContent } from "./dom.js";
 import { readFragment, updateFragment } from "./fragment.js";
 import { Freshness } from "./freshness.js";
-import { refreshOperations } from "./operations.js";
+import { connectWorkerControls, refreshOperations } from "./operations.js";
 import { Poller } from "./poller.js";
 import { loadRecordingTables } from "./recordings.js";
 import { refreshThumbnails } from "./thumbnails.js";
@@ -27,6 +27,7 @@ const clusterPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   const [status, timeline] = await Promise.all([fetchStatus(signal), fetchTimeline(signal)]);
   signal.throwIfAborted();
   renderCluster(status, timeline);
+  setClusterStatus(status);
   getElement("dashboard").hidden = false;
   const isLoadOutdated = status.load_age_seconds > MAX_LOAD_AGE_SECONDS;
   if (status.starting) {
@@ -59,35 +60,37 @@ const operationsPoller = new Poller(5 * POLL_INTERVAL_MS, async (signal) => {
   workerFreshness.markCurrent();
 }, (error) => workerFreshness.markStale("Cannot read the workers, usage or settings.", error.message));
 
-/** The fragment that admits the operator to the open channel, if that is signed. */
-let playbackFragment = "";
-
 const detailPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   const name = readFragment().get("channel") ?? "";
   const [channel, history, recordings, health] = await Promise.all([
     fetchChannel(name, signal), fetchChannelHistory(name, signal), loadRecordingTables(name, signal), fetchHealth(name, signal).catch(() => undefined),
   ]);
-  const fragment = channel.playback_policy === "signed" ? playbackFragment || `#token=${(await createPlaybackToken(name, signal)).token}` : "";
+  // An earlier token may have expired, or its key may be revoked.
+  const fragment = channel.playback_policy === "signed" ? `#token=${(await createPlaybackToken(name, signal)).token}` : "";
   await refreshThumbnails([channel], signal);
   signal.throwIfAborted();
   setContent("channel-detail", ...createChannelDetail(channel, history, health), ...recordings);
-  playbackFragment = fragment;
   for (const link of dialog.querySelectorAll('a[href^="/watch/"]')) {
     /** @type {HTMLAnchorElement} */ (link).href = link.getAttribute("href")?.replace(/(#.*)?$/, fragment) ?? "";
   }
   detailFreshness.markCurrent();
 }, (error) => detailFreshness.markStale("Cannot read the channel.", error.message));
 
+/** Removes the panel's links, which can hold a playback token. */
+function clearChannelPanel() {
+  detailPoller.stop();
+  setContent("channel-detail");
+  getElement("watch").removeAttribute("href");
+}
+
 function showSelectedChannel() {
   const name = getToken() && readFragment().get("channel");
+  clearChannelPanel();
   if (!name) {
-    detailPoller.stop();
     dialog.close();
     return;
   }
-  playbackFragment = "";
   setContent("channel-name", name);
-  setContent("channel-detail");
   detailFreshness.reset();
   getElement("watch").setAttribute("href", `/watch/${encodeURIComponent(name)}`);
   dialog.showModal();
@@ -149,11 +152,11 @@ getElement("sign-out").addEventListener("click", () => {
 dialog.addEventListener("close", () => {
   if (!dialog.open && getToken()) {
     updateFragment({ channel: "" });
-    detailPoller.stop();
+    clearChannelPanel();
   }
 });
 addEventListener("hashchange", () => (takeFragmentToken() ? applySession() : showSelectedChannel()));
 connectChannelControls(() => listPoller.restart());
-getElement("worker-search").addEventListener("input", () => operationsPoller.restart());
+connectWorkerControls(() => operationsPoller.restart());
 takeFragmentToken();
 applySession();

@@ -8,11 +8,34 @@ const WORKER_LIMIT = 10;
 const POOL_LIMIT = 20;
 const USAGE_PERIOD_MS = 24 * 3600 * 1000;
 
+/** @type {string[]} The cursor of each page of workers after the first, up to the current one. */
+let workerCursors = [];
+/** @type {string | undefined} Undefined on the last page, and while another page is loading. */
+let nextWorkerCursor;
+
+/** @param {() => void} reload Called when the search or the page has changed. */
+export function connectWorkerControls(reload) {
+  /** @param {string[]} cursors */
+  function selectPage(cursors) {
+    [workerCursors, nextWorkerCursor] = [cursors, undefined];
+    reload();
+  }
+  getElement("worker-search").addEventListener("input", () => selectPage([]));
+  getElement("previous-workers").addEventListener("click", () => selectPage(workerCursors.slice(0, -1)));
+  getElement("next-workers").addEventListener("click", () => nextWorkerCursor && selectPage([...workerCursors, nextWorkerCursor]));
+}
+
 /** @type {(signal: AbortSignal) => Promise<void>} */
 async function refreshWorkers(signal) {
   const search = /** @type {HTMLInputElement} */ (getElement("worker-search")).value.trim();
-  const { workers, total, missing_servers: missing } = await fetchWorkers(new URLSearchParams({ search, limit: String(WORKER_LIMIT) }), signal);
+  const query = new URLSearchParams({ search, after: workerCursors.at(-1) ?? "", limit: String(WORKER_LIMIT) });
+  const { workers, total, next, missing_servers: missing } = await fetchWorkers(query, signal);
   signal.throwIfAborted();
+  if (workers.length === 0 && workerCursors.length > 0) {
+    workerCursors.pop();
+    return refreshWorkers(signal);
+  }
+  nextWorkerCursor = next;
   setContent("workers", createTable([
     { title: "Name", createCell: (worker) => [worker.name, worker.state !== "active" && createElement("small.text.missed", {}, worker.state.replace("_", " "))] },
     { title: "Pool", createCell: (worker) => worker.pool },
@@ -22,7 +45,11 @@ async function refreshWorkers(signal) {
     { title: "Jobs", isNumber: true, createCell: (worker) => formatCount(worker.job_count) },
     { title: "Joined", isNumber: true, createCell: (worker) => formatAge(worker.connected_seconds) },
   ], workers, search ? "No worker matches." : "No worker is attached.", (worker) => worker.id),
-  createElement("p.muted", {}, total > workers.length && `First ${workers.length} of ${formatCount(total)}. `, missing && `No answer from ${missing.join(", ")}.`));
+  missing && createElement("p.muted", {}, `No answer from ${missing.join(", ")}.`));
+  const offset = workerCursors.length * WORKER_LIMIT;
+  setContent("worker-range", workers.length > 0 && `${formatCount(offset + 1)}–${formatCount(offset + workers.length)} of ${formatCount(total)}`);
+  getElement("previous-workers").toggleAttribute("disabled", workerCursors.length === 0);
+  getElement("next-workers").toggleAttribute("disabled", !next);
 }
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
