@@ -51,7 +51,7 @@ Until the cluster's format version is 4, no session is stored, and the latest br
 | Short files that FFmpeg posts to different servers during an owner's failover | Two publishers that start together | They follow in the order of acceptance. [On one server](bugs/files-reordered-in-a-failover.md) they keep their order. |
 | The unsaved end of a stream whose server is [cut off from etcd too](bugs/unreachable-stream-loses-its-turn.md), for over 2 s | That server's crash, after which the successor must not wait | The end is lost, and the stream gets 410. |
 
-The audit tests that the first evicts nobody. The first and the third have expected failures in `test/virtual/turn_test.go`. The second has no test.
+The audit tests that the first evicts nobody. All three, and the takeover below, have expected failures in `test/virtual/turn_test.go`.
 
 Either answer to the first is wrong for one of the two clients. Refusing loses a file whose sender has exited with 0. Accepting lists media that its client did send, in a request whose outcome it knows to be open.
 The time of the client's FIN would tell them apart on a direct connection, but Linux reports only the last ACK, which a keepalive also sets, and a proxy replaces both. That was not built.

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -111,6 +112,54 @@ func TestFilesOnOneServerKeepTheirOrderThroughAFailover(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One of the failing servers owns the channel. The files reach its successor in the order of their servers' retries.
+func TestFilesOnSeveralServersKeepTheirOrderThroughAFailover(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the files are out of order", func(t *testing.T) {
+		for index := range 3 {
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				const names = "abcdefgh"
+				streamKey := createChannel(c, "news")
+				defer PowerLoss.Inject(c, c.Servers[index])()
+				var uploads []stream
+				for number, name := range []byte(names) {
+					receiver := c.Servers[(index+1+number%2)%3]
+					uploads = append(uploads, testEncoder{name: name, keyframeInterval: time.Second}.startEncoder(c, receiver, "news", streamKey, 200*time.Millisecond))
+					time.Sleep(20 * time.Millisecond)
+				}
+				for _, upload := range uploads {
+					require.Regexp(t, "^200 ", <-upload.answer)
+				}
+				var listed []byte
+				for _, segment := range fetchListedSegments(c, c.Servers[(index+1)%3]) {
+					listed = append(listed, segment.encoder)
+				}
+				require.Equal(t, names, string(listed), "the files are out of order")
+			})
+		}
+	})
+}
+
+func TestRefusedTakeoverLeavesTheLiveStream(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the refused takeover has disconnected the stream", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, cluster *Cluster) {
+			c := numberedClient{cluster, createChannel(cluster, "news")}
+			live := primaryEncoder.startEncoder(cluster, c.Servers[0], "news", c.streamKey, 20*time.Second)
+			time.Sleep(9 * time.Second)
+			var segment bytes.Buffer
+			backupEncoder.writeFrames(t.Context(), &segment, 2*time.Second)
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Servers[1].URL+"/v1/ingest/news/next/0?takeover=true&must_continue=true", &segment) // The URL is valid.
+			request.Header.Set("Authorization", "Bearer "+c.streamKey)
+			response, err := c.HTTPClient.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			require.Equal(t, http.StatusPreconditionFailed, response.StatusCode)
+			require.Regexp(t, "^200 ", <-live.answer, "the refused takeover has disconnected the stream")
+		})
+	})
 }
 
 func TestStreamKeepsItsUnsavedEndThroughAPartitionOfItsServer(t *testing.T) {

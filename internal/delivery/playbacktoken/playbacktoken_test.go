@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 var finals = channel.Channel{ID: 7, Name: "finals"}
@@ -82,6 +83,22 @@ func TestTokensOfASite(t *testing.T) {
 			require.ErrorContains(t, err, expectedError)
 		}
 	}
+}
+
+func TestTokenWithoutChannelIDAdmitsToNoLaterChannel(t *testing.T) {
+	knownbug.ExpectFailure(t, "the token admits to a later channel", func(t *testing.T) {
+		key, keys := generateKey(t)
+		token := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"sub": "finals", "exp": time.Now().Add(time.Hour).Unix()})
+		token.Header["kid"] = "key"
+		text, err := token.SignedString(key)
+		require.NoError(t, err)
+		verifier, later := NewVerifier(keys), finals
+		later.ID++
+		_, err = verifier.Verify(t.Context(), text, finals)
+		require.NoError(t, err)
+		_, err = verifier.Verify(t.Context(), text, later)
+		require.ErrorIs(t, err, ErrRefused, "the token admits to a later channel")
+	})
 }
 
 func TestCachedTokenEndsWithItsKeyAndAtItsExpiry(t *testing.T) {
