@@ -262,7 +262,8 @@ func (s *session) readStream(read func(media.SampleWriter) error) (err error) {
 func (s *session) flushFrames(readErr error) (err error) {
 	defer s.service.recoverPanic(&err)
 	// A dead connection only extends a broadcast that it has begun. Its publisher may have reconnected elsewhere.
-	if readErr != nil && (s.cutCount == 0 || getHTTPStatus(readErr) == http.StatusInternalServerError) {
+	// That of a connection which this server closes has not.
+	if readErr != nil && (s.cutCount == 0 && !errors.Is(readErr, errDraining) || getHTTPStatus(readErr) == http.StatusInternalServerError) {
 		return nil
 	}
 	return newInputError(s.segmenter.Flush())

@@ -20,3 +20,12 @@ func TestStopOfTheServerKeepsTheFramesWithinTheSRTLatency(t *testing.T) {
 	require.NoError(t, server.service.ClosePublishers(t.Context()))
 	require.Len(t, server.getState().saved, 3)
 }
+
+func TestStopOfTheServerSavesAStreamThatHasNoSegmentYet(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, useOwner(t))
+	dialSRTWithLatency(t, server, streamKey, 2*time.Second).send(newStream(t, 1, 10))
+	require.NoError(t, server.service.ClosePublishers(t.Context()))
+	require.Len(t, server.getState().saved, 1)
+	require.Empty(t, server.getState().ended)
+}

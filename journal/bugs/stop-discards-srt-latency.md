@@ -5,4 +5,5 @@
 - **Cause.** The held packets were [released before the close](reconnect-discards-srt-latency.md) only if another publisher had replaced the stream.
 - **Fix.** They are released whenever the session still saves.
 - **Cost.** If 16,384 packets already wait for the reader, the caller is disconnected up to its latency and 4.5 s later.
-- **Test.** `TestStopOfTheServerKeepsTheFramesWithinTheSRTLatency`.
+- **A second loss at a stop.** The test of that fix saw that a stream of any protocol without a cut segment was discarded whole, by the rule for dead connections. A stop now saves it.
+- **Tests.** `TestStopOfTheServerKeepsTheFramesWithinTheSRTLatency` and `TestStopOfTheServerSavesAStreamThatHasNoSegmentYet`.
