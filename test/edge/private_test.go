@@ -346,3 +346,21 @@ func TestFailedRequestLeavesNoTokenInTheErrorLog(t *testing.T) {
 		return regexp.MustCompile(`t~-/thumbnail.jpg .* "127\.0\.0\.1:\d+, .*" "502, `).Match(log)
 	})
 }
+
+func TestFailedCheckLeavesNoTokenInTheLogs(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	getText := newTextGetter(startNginx(t, shippedEdgePath, directory, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	for _, file := range []string{"master.m3u8", "source/b1-1.0.ts", "source/b1-1.ts", "r~1/clip.mp4", "thumbnail.jpg"} {
+		require.Contains(t, getText("/hls/finals/t~secret/"+file), "no origin answers", file)
+	}
+	testenv.WaitUntil(t, time.Minute, "the access log has the last request", func() bool {
+		log, _ := os.ReadFile(filepath.Join(directory, "access.log"))
+		return strings.Contains(string(log), "thumbnail.jpg")
+	})
+	for _, name := range []string{"error.log", "access.log"} {
+		log, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.NotContains(t, string(log), "secret", name)
+	}
+}
