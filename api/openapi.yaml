@@ -259,7 +259,7 @@ paths:
     get:
       operationId: listEvidence
       tags: [recordings]
-      summary: List the last minutes of the source before each of a channel's bans, also for a day after its deletion
+      summary: List the last minutes of the source before each of a channel's bans, also for a day after its deletion, and if its name is reused
       parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/recordingLimit"}]
       responses:
         "200":
@@ -1471,6 +1471,7 @@ components:
         gap_seconds: {type: number, description: The part of the duration that was lost. Absent if 0.}
         withdrawn: {type: boolean, description: "A ban has hidden it from viewers for good, because its broadcast had a segment in the `retention` before. Absent if false."}
         signed: {type: boolean, description: "Viewers need a playback token, because the channel is signed or was when this was saved. Absent if false."}
+        channel_deleted: {type: boolean, description: "The evidence is that of a deleted channel, not of a later one with its name. Absent if false."}
         recording: {type: string, description: The recording that a clip was cut from.}
         playlist_url: {type: string, description: "Absent for evidence. While recording, it is the rewindable live stream."}
         mp4_url: {type: string, description: "For a clip or evidence, unless the source is synthetic or has over 4 GB. That of evidence needs an admin token. Its sound has the highest sample rate and channel count of the source."}

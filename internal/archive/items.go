@@ -36,6 +36,8 @@ type Summary struct {
 	Withdrawn bool   `json:"withdrawn,omitempty"`
 	Recording string `json:"recording,omitempty"` // That a clip was cut from.
 	Signed    bool   `json:"signed,omitempty"`    // Viewers need a playback token.
+	// ChannelDeleted marks evidence of a deleted channel, whose name another may have by now.
+	ChannelDeleted bool `json:"channel_deleted,omitempty"`
 	// PlaylistURL is empty for evidence, whose MP4URL needs an admin token, as every ExportURL does.
 	PlaylistURL string `json:"playlist_url,omitempty"`
 	MP4URL      string `json:"mp4_url,omitempty"`
@@ -52,6 +54,9 @@ func (s *Service) summarizeItem(item *catalog.Item) Summary {
 	if item.Kind != catalog.KindEvidence {
 		summary.Signed = s.describeAccess(item).IsSigned
 		summary.PlaylistURL, mp4URL = formatURL(item, hls.MultivariantFileName), formatURL(item, mp4FileName)
+	} else {
+		_, channelExists := s.options.Registry.GetChannel(item.Channel)
+		summary.ChannelDeleted = !channelExists
 	}
 	if item.HasMP4 {
 		summary.MP4URL = mp4URL
@@ -83,7 +88,8 @@ func (s *Service) describeItem(ctx context.Context, item *catalog.Item) Summary 
 }
 
 // ListItems returns a page of a channel's items, newest first. next is the value of after for the next page, or "".
-func (s *Service) ListItems(ctx context.Context, id channel.ID, kind catalog.Kind, after string, limit int) (summaries []Summary, next string, err error) {
+// Evidence includes that of deleted channels with the same name.
+func (s *Service) ListItems(ctx context.Context, id channel.ID, name string, kind catalog.Kind, after string, limit int) (summaries []Summary, next string, err error) {
 	const cursorLayout = "%d_%d_%d"
 	var cursor *catalog.Cursor
 	if after != "" {
@@ -96,8 +102,14 @@ func (s *Service) ListItems(ctx context.Context, id channel.ID, kind catalog.Kin
 		return nil, "", err
 	}
 	_, channelExists := s.options.Registry.GetChannel(id)
-	items, err := s.applyBans(ctx, s.catalog.ListItems(id, kind, cursor, limit+1, func(item *catalog.Item) bool { return isListedForAdmins(item, !channelExists) }))
-	if err != nil {
+	isListed := func(item *catalog.Item) bool { return isListedForAdmins(item, !channelExists || item.Channel != id) }
+	var items []*catalog.Item
+	if kind == catalog.KindEvidence {
+		items = s.catalog.ListEvidence(name, cursor, limit+1, isListed)
+	} else {
+		items = s.catalog.ListItems(id, kind, cursor, limit+1, isListed)
+	}
+	if items, err = s.applyBans(ctx, items); err != nil {
 		return nil, "", err
 	}
 	if len(items) > limit {
@@ -182,14 +194,22 @@ func (s *Service) DeleteItem(ctx context.Context, idText string) error {
 	if err := cmp.Or(s.markDeleted(ctx, id), s.catalog.Confirm(ctx)); err != nil {
 		return err
 	}
-	var clipIDs []recording.ID
-	for _, clip := range s.catalog.ListItems(item.Channel, catalog.KindClip, nil, math.MaxInt, func(clip *catalog.Item) bool { return clip.Parent == id }) {
-		clipIDs = append(clipIDs, clip.ID)
+	if clipIDs := s.listClipIDs(item); len(clipIDs) > 0 {
+		if err := s.markDeleted(ctx, clipIDs...); err != nil {
+			return err
+		}
 	}
-	if len(clipIDs) == 0 {
-		return nil
+	if item = s.catalog.FindItem(id); item != nil && isReplaced(item) && s.catalog.FindItem(item.Parent) != nil {
+		return s.DeleteItem(ctx, item.Parent.String())
 	}
-	return s.markDeleted(ctx, clipIDs...)
+	return nil
+}
+
+func (s *Service) listClipIDs(parent *catalog.Item) (ids []recording.ID) {
+	for _, clip := range s.catalog.ListItems(parent.Channel, catalog.KindClip, nil, math.MaxInt, func(clip *catalog.Item) bool { return clip.Parent == parent.ID }) {
+		ids = append(ids, clip.ID)
+	}
+	return ids
 }
 
 // OpenMP4 returns the MP4 file of a clip or of evidence.

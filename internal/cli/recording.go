@@ -107,6 +107,9 @@ func describeRecordingState(item archive.Summary) string {
 	if item.Withdrawn {
 		state += ", hidden by a ban"
 	}
+	if item.ChannelDeleted {
+		state += ", of a deleted channel"
+	}
 	return state
 }
 

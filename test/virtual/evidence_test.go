@@ -233,6 +233,9 @@ func TestBanKeepsEvidenceWhenItsChannelIsDeletedAndRecreated(t *testing.T) {
 					createChannel(a.Cluster, "news")
 				}
 				time.Sleep(10 * time.Second)
+				listed := a.listItems(catalog.KindEvidence)
+				require.Len(t, listed, 1)
+				require.True(t, listed[0].ChannelDeleted)
 				entries, _, err := a.Servers[0].Metadata.List(t.Context(), "v1/archive/items/")
 				require.NoError(t, err)
 				require.Len(t, entries, 1)
@@ -255,6 +258,10 @@ func TestRecoveryAtTheStartOfARecordingLeavesOneItemWithItsClips(t *testing.T) {
 		require.NotEqual(t, clip.Recording, ready.ID, "the recovery preceded the first complete segment")
 		a.requireSources(ready, a.saved)
 		require.Equal(t, ready.ID, a.listItems(catalog.KindClip)[0].Recording)
+
+		require.NoError(t, a.Admin.DeleteRecording(t.Context(), clip.Recording))
+		require.Empty(t, a.listItems(catalog.KindRecording), "the deletion named the recording's former ID")
+		require.Empty(t, a.listItems(catalog.KindClip))
 	})
 }
 

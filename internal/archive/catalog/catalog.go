@@ -34,6 +34,14 @@ const (
 type listKey struct {
 	channel channel.ID
 	kind    Kind
+	name    string // Replaces channel for evidence, which outlasts its channel.
+}
+
+func (i *Item) getListKey() listKey {
+	if i.Kind == KindEvidence {
+		return listKey{kind: i.Kind, name: i.ChannelName}
+	}
+	return listKey{channel: i.Channel, kind: i.Kind}
 }
 
 // Catalog is safe for concurrent use. The items that it returns are immutable.
@@ -88,7 +96,7 @@ func (c *Catalog) applyChange(change kv.Change) {
 		if !change.IsSnapshot {
 			c.replaceItem(c.items[id], item)
 		} else if item != nil {
-			key := listKey{item.Channel, item.Kind}
+			key := item.getListKey()
 			c.items[id], c.lists[key] = item, append(c.lists[key], item)
 		}
 	}
@@ -105,7 +113,7 @@ func (c *Catalog) applyChange(change kv.Change) {
 // replaceItem accepts nil for either item.
 func (c *Catalog) replaceItem(previous, next *Item) {
 	if previous != nil {
-		key := listKey{previous.Channel, previous.Kind}
+		key := previous.getListKey()
 		index, _ := slices.BinarySearchFunc(c.lists[key], previous.GetCursor(), (*Item).compareCursor)
 		if c.lists[key] = slices.Delete(c.lists[key], index, index+1); len(c.lists[key]) == 0 {
 			delete(c.lists, key)
@@ -113,7 +121,7 @@ func (c *Catalog) replaceItem(previous, next *Item) {
 		delete(c.items, previous.ID)
 	}
 	if next != nil {
-		key := listKey{next.Channel, next.Kind}
+		key := next.getListKey()
 		index, _ := slices.BinarySearchFunc(c.lists[key], next.GetCursor(), (*Item).compareCursor)
 		c.items[next.ID], c.lists[key] = next, slices.Insert(c.lists[key], index, next)
 	}
@@ -166,11 +174,20 @@ func (c *Catalog) ListAll() []*Item {
 	return slices.AppendSeq(make([]*Item, 0, len(c.items)), maps.Values(c.items))
 }
 
-// ListItems returns up to limit of a channel's items that isSelected accepts, newest first. after may be nil.
-func (c *Catalog) ListItems(id channel.ID, kind Kind, after *Cursor, limit int, isSelected func(*Item) bool) (items []*Item) {
+// ListItems returns up to limit of a channel's recordings or clips that isSelected accepts, newest first. after may be nil.
+func (c *Catalog) ListItems(id channel.ID, kind Kind, after *Cursor, limit int, isSelected func(*Item) bool) []*Item {
+	return c.listItems(listKey{channel: id, kind: kind}, after, limit, isSelected)
+}
+
+// ListEvidence is ListItems for the evidence of all channels that have had channelName.
+func (c *Catalog) ListEvidence(channelName string, after *Cursor, limit int, isSelected func(*Item) bool) []*Item {
+	return c.listItems(listKey{kind: KindEvidence, name: channelName}, after, limit, isSelected)
+}
+
+func (c *Catalog) listItems(key listKey, after *Cursor, limit int, isSelected func(*Item) bool) (items []*Item) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	list := c.lists[listKey{id, kind}]
+	list := c.lists[key]
 	if after != nil {
 		end, _ := slices.BinarySearchFunc(list, *after, (*Item).compareCursor)
 		list = list[:end]

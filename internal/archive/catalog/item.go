@@ -44,7 +44,7 @@ type Item struct {
 	Order int64 `json:"-"`
 	// Window is that of the newest segment, or -1 after a restore.
 	Window timeline.WindowID `json:"-"`
-	// Parent is the recording that a clip was cut from, or 0.
+	// Parent is the recording that a clip was cut from, or that has replaced a recording after a recovery, or 0.
 	Parent        recording.ID        `json:"recording,omitempty"`
 	FirstSequence int64               `json:"first_sequence"`
 	Pages         []recording.PageRef `json:"pages"`

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive"
+	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/operations/usage"
@@ -62,9 +63,7 @@ func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 	}
 	if !h.registry.HasBackupExtensions() {
 		file.Deleted, file.Unfinished, file.UnverifiedBans = nil, nil, nil
-		for _, item := range file.Recordings { // They are copies. A restore takes the mark from the channel's policy.
-			item.IsSigned = false
-		}
+		file.removeImpliedSignedMarks()
 	} else if err == nil && h.lenders != nil {
 		pools := make([]string, len(backup.Pools))
 		for index, pool := range backup.Pools {
@@ -73,6 +72,23 @@ func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 		file.Usage, err = h.lenders.CreateBackup(r.Context(), pools)
 	}
 	return http.StatusOK, file, err
+}
+
+// removeImpliedSignedMarks leaves the marks that a restore cannot take from the channel's policy. Release 0.4
+// refuses a backup with one, but would make that item public.
+func (f *backupFile) removeImpliedSignedMarks() {
+	isSigned := f.mapSignedChannels()
+	for _, item := range f.Recordings { // They are copies.
+		item.IsSigned = item.IsSigned && item.Kind != catalog.KindEvidence && !isSigned[item.ChannelName]
+	}
+}
+
+func (f *backupFile) mapSignedChannels() map[string]bool {
+	isSigned := map[string]bool{}
+	for _, saved := range f.Channels {
+		isSigned[saved.Name] = saved.IsSigned()
+	}
+	return isSigned
 }
 
 // validateLists checks what a client may send in several requests.
@@ -154,10 +170,9 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 
 // restoreRecordings skips those of a channel that is not known to be the backup's. It may be another broadcaster's, and public.
 func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, options registry.RestoreOptions, result *RestoreResult) (err error) {
-	archiveOptions, isSigned := archive.RestoreOptions{RevivesDeleted: options.RevivesDeleted}, map[string]bool{}
-	for _, saved := range backup.Channels {
-		archiveOptions.CreatedAt = backup.CreatedAt // A backup without channels supersedes none.
-		isSigned[saved.Name] = saved.IsSigned()
+	archiveOptions, isSigned := archive.RestoreOptions{RevivesDeleted: options.RevivesDeleted}, backup.mapSignedChannels()
+	if len(backup.Channels) > 0 { // A backup without channels supersedes none.
+		archiveOptions.CreatedAt = backup.CreatedAt
 	}
 	for _, item := range backup.Recordings { // Release 0.4 marked none.
 		item.IsSigned = item.IsSigned || isSigned[item.ChannelName]

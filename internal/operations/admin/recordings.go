@@ -49,7 +49,7 @@ func (h *Handler) listArchive(kind catalog.Kind) route {
 		}
 		var page RecordingPage
 		if err == nil {
-			*page.GetList(kind), page.Next, err = h.archive.ListItems(r.Context(), found.ID, kind, query.Get("after"), limit)
+			*page.GetList(kind), page.Next, err = h.archive.ListItems(r.Context(), found.ID, r.PathValue("channel"), kind, query.Get("after"), limit)
 		}
 		return http.StatusOK, page, err
 	}
