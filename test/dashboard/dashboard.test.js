@@ -112,11 +112,11 @@ test('draws the planned order from economy settings to the protected channels', 
 
 test('names economy settings in the rows of the channels below the cut line', async () => {
   const status = await callAPI('GET', '/v1/status');
-  await callAPI('PUT', '/v1/viewers', {viewers: {'demo-1': 10, 'demo-2': 20}});
+  await callAPI('PUT', '/v1/viewers', {viewers: {'demo-1': 20, 'demo-2': 10}});
   const line = {...status.cut_line, has_economy: true, protected: false, rendition: undefined, economy_channel_count: 1, priority: 0, viewers: 15};
   await page.route('**/v1/status', (route) => route.fulfill({json: {...status, channels: {live: 2, total: 2}, cut_line: line}}));
-  await waitForText('#channels tr', /demo-1.*Full ladder, with economy settings/);
-  await waitForText('#channels tr', /demo-2.*Full ladder$/);
+  await waitForText('#channels tr', /demo-2.*Full ladder, with economy settings/);
+  await waitForText('#channels tr', /demo-1.*Full ladder$/);
   await page.unrouteAll();
 });
 
