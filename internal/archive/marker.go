@@ -20,6 +20,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/archive/spool"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -147,6 +148,9 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 	}
 	items := s.marker.catalog.ListAll()
 	archivedCount, missingCount, err := s.sampleItems(ctx, items)
+	if err == nil && record.key == "" && archivedCount+missingCount == 0 {
+		archivedCount, missingCount, err = s.sampleUnfinishedItems(ctx, items)
+	}
 	switch {
 	case err != nil:
 		return "", err
@@ -169,12 +173,28 @@ func (s *storage) sampleItems(ctx context.Context, items []*catalog.Item) (archi
 	items = slices.DeleteFunc(slices.Clone(items), func(item *catalog.Item) bool {
 		return item.State != catalog.StateReady || !slices.ContainsFunc(item.Pages, isStored)
 	})
+	return s.sampleFiles(ctx, items, func(item *catalog.Item) string {
+		return formatPageKey(item, item.Pages[slices.IndexFunc(item.Pages, isStored)].Checksum)
+	})
+}
+
+// sampleUnfinishedItems is sampleItems for the first source of the unfinished recordings that release 0.4 may have
+// archived without a marker. Their format has no FirstRevision. One that has just begun is missing until it is spooled.
+func (s *storage) sampleUnfinishedItems(ctx context.Context, items []*catalog.Item) (archivedCount, missingCount int, _ error) {
+	items = slices.DeleteFunc(slices.Clone(items), func(item *catalog.Item) bool {
+		return item.State != catalog.StateWriting || !item.IsListed() || item.FirstRevision != 0
+	})
+	return s.sampleFiles(ctx, items, func(item *catalog.Item) string { return formatFileKey(item, item.FirstSequence, media.SourceName) })
+}
+
+// sampleFiles reorders items.
+func (s *storage) sampleFiles(ctx context.Context, items []*catalog.Item, formatKey func(*catalog.Item) string) (archivedCount, missingCount int, _ error) {
 	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(b.WrittenAt, a.WrittenAt) })
 	for _, item := range items {
 		if archivedCount+missingCount == sampleItemCount {
 			break
 		}
-		key := formatPageKey(item, item.Pages[slices.IndexFunc(item.Pages, isStored)].Checksum)
+		key := formatKey(item)
 		if s.spool.Check(ctx, key) == nil { // It is asked first, because a file may move to the bucket meanwhile.
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/archive/spool"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // startStorage returns the storage of another process of f's cluster. An empty directory means no archive.url.
@@ -136,4 +137,21 @@ func TestArchiveURLCanBeRemovedUnlessAnItemNeedsTheArchive(t *testing.T) {
 
 	require.NoError(t, f.catalog.CreateItem(t.Context(), catalog.Item{ID: 3, Kind: catalog.KindRecording, State: catalog.StateWriting, ChannelName: "news"}))
 	require.ErrorIs(t, withoutURL.verifyArchive(t.Context()), errWrongArchive)
+}
+
+func TestUnfinishedRecordingOfAnEarlierReleaseIdentifiesTheArchive(t *testing.T) {
+	f := newFixture(t)
+	item := catalog.Item{ID: 1, Kind: catalog.KindRecording, State: catalog.StateWriting, ChannelName: "news", FirstSequence: 3}
+	require.NoError(t, f.catalog.CreateItem(t.Context(), item))
+	require.NoError(t, f.options.Bucket.Put(t.Context(), formatFileKey(&item, 3, media.SourceName), []byte("segment")))
+	s, mount := f.startStorage(f.directory), unmountDirectory(t, f.directory)
+	require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive)
+	mount()
+	require.NoError(t, s.verifyArchive(t.Context()))
+}
+
+func TestRecordingThatWaitsForTheFirstMarkerDoesNotPreventIt(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.catalog.CreateItem(t.Context(), catalog.Item{ID: 1, Kind: catalog.KindRecording, State: catalog.StateWriting, ChannelName: "news", FirstRevision: 5}))
+	require.NoError(t, f.startStorage(f.directory).verifyArchive(t.Context()))
 }
