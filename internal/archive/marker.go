@@ -149,7 +149,7 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 	items := s.marker.catalog.ListAll()
 	archivedCount, missingCount, err := s.sampleItems(ctx, items)
 	if err == nil && record.key == "" && archivedCount+missingCount == 0 {
-		archivedCount, missingCount, err = s.sampleUnfinishedItems(ctx, items)
+		archivedCount, missingCount, err = s.sampleFirstSources(ctx, items)
 	}
 	switch {
 	case err != nil:
@@ -178,11 +178,11 @@ func (s *storage) sampleItems(ctx context.Context, items []*catalog.Item) (archi
 	})
 }
 
-// sampleUnfinishedItems is sampleItems for the first source of the unfinished recordings that release 0.4 may have
-// archived without a marker. Their format has no FirstRevision. One that has just begun is missing until it is spooled.
-func (s *storage) sampleUnfinishedItems(ctx context.Context, items []*catalog.Item) (archivedCount, missingCount int, _ error) {
+// sampleFirstSources is sampleItems for the first source of the recordings that release 0.4 may have begun to
+// archive without a marker. Their format has no FirstRevision. One that has just begun is missing until it is spooled.
+func (s *storage) sampleFirstSources(ctx context.Context, items []*catalog.Item) (archivedCount, missingCount int, _ error) {
 	items = slices.DeleteFunc(slices.Clone(items), func(item *catalog.Item) bool {
-		return item.State != catalog.StateWriting || !item.IsListed() || item.FirstRevision != 0
+		return item.Kind != catalog.KindRecording || !item.IsListed() || item.FirstRevision != 0 || len(item.Pages) > 0 && item.Pages[0].LostDuration > 0
 	})
 	return s.sampleFiles(ctx, items, func(item *catalog.Item) string { return formatFileKey(item, item.FirstSequence, media.SourceName) })
 }

@@ -146,6 +146,14 @@ func TestUnfinishedRecordingOfAnEarlierReleaseIdentifiesTheArchive(t *testing.T)
 	require.NoError(t, f.options.Bucket.Put(t.Context(), formatFileKey(&item, 3, media.SourceName), []byte("segment")))
 	s, mount := f.startStorage(f.directory), unmountDirectory(t, f.directory)
 	require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive)
+
+	f.quota.Bytes = 1 << 20
+	require.Error(t, f.options.Spool.Put(t.Context(), formatPageKey(&item, 7), []byte("page"), spool.ClassIndex), "only this server has a spool")
+	require.NoError(t, f.catalog.EditItems(t.Context(), catalog.NewItemEdit(func(item *catalog.Item) bool {
+		item.State, item.Pages = catalog.StateReady, []recording.PageRef{{Checksum: 7, Count: 1, Duration: time.Second}}
+		return true
+	}), item.ID))
+	require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive, "the recording has ended, and its page is in the spool")
 	mount()
 	require.NoError(t, s.verifyArchive(t.Context()))
 }
