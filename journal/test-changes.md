@@ -438,3 +438,25 @@ It judged from the diffs. No scenario file changed, and no test was deleted. Nob
 - `make test` runs the same packages, in three groups.
 - `TestNativePlayerLosesNoShortSegmentAfterALongStall` moved to the shared model of the player, and remains an expected failure.
 - `TestPartsOfPushContinueThroughTheFailureOfItsServer` and `TestFullSpoolGivesAMarkedGap` are stricter.
+
+## Since release 0.4.0
+
+Each verdict is that of a second reader, a model that had not written the change. Several read different parts, and judged from the diffs. Tests that only gained checks are left out.
+One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneRecording`, `TestNarrowLinkCarriesEachFileOnce` and `TestUnmountedArchiveTakesNoFileAndDeniesNone`. Nobody has read the other repairs.
+
+| Test | Verdict |
+| --- | --- |
+| `TestEachRecordedSegmentIsInOneRecording` | **Weaker, repaired.** It excused any recording that overran its stop if another followed. Now it excuses only one that a recovery has split, which the original never did. |
+| `TestRecordingWithoutPagesStaysBounded` | **Weaker, repaired.** It runs in version 4, and had lost the history's bound. `TestHistoryStaysBounded` has that. |
+| `TestNarrowLinkCarriesEachFileOnce` | **Weaker, repaired.** It allowed 4.5 repeated files, and allows 2 again. |
+| `TestFirstAudioTrackHasTheMostFrames` | **Deleted, restored** as `TestFirstAudioTrackHasTheLongestSoundThatCannotBeConverted`. |
+| `TestFailedRequestLeavesNoTokenInTheErrorLog` | **Weaker, repaired.** Its checks now succeed. `TestFailedCheckLeavesNoTokenInTheLogs` covers a failed one, and fails with nginx's log level `error`. |
+| `TestBalancerDisconnectsAStreamWhoseServerReadsNothing` | **Weaker, repaired.** Its new helper let a failure to set the deadline pass as a disconnection. |
+| `TestBackupKeepsEveryFieldThatARestoreNeeds` | **Slightly weaker.** Counts and lookups replace the whole list, and the expected `Order` comes from the code under test. `TestRestoreSendsManyRecordingsInBatches` checks the order. |
+| `TestEachAudioConfigurationGetsATrack` | **Slightly weaker,** for a new contract. Its replacements check bytes and decoded sync, but allow added silence. |
+| `test/integration/archive_test.go` | As strict for today's releases. It ignores three fields that their backups lack, and would ignore them in a later release's too. |
+| `TestBanHidesRecordingsAndItsBroadcastForGood`, `TestRecordingsFollowReconnectsAndTheSetting`, `TestListedSegmentsNeverChangeWithoutPages`, `TestPurges`, `TestEachWindowHasItsOwnLadder`, `TestAudioOnlyVariantNeedsNoWorker`, admin's `ladders_test.go`, `TestKnownIssuesListEveryExpectedFailure` | A new contract, checked as strictly. No test keeps the ladder's rule below version 5. |
+| `TestCorruptCopyIsNeverServedAndIsReplaced`, `conditional_test.go`, `dashboard.test.js`, the expected failures of etcd and of `private_test.go` | Stricter. Those failures became tests with real members, and of three cases. |
+| `operations.test.js` | As strict. It waits for any worker instead of the second, and a new case counts all eleven. |
+| `TestReadDuringARemovalLeavesNoFile`, `TestQuotaLeavesRoomForAnIndex`, `TestStalledDownloadBlocksNoOther`, the bucket's contract, `alerts_test.yaml`, `edge_test.go`, `balancer_test.go`, `openapi_test.go`, `silence_test.go`, `playbacktoken_test.go` | As strict |
+| `TestRecordingContinuesUnderAnotherIDAfterARecovery` (`simulateRecovery`), `TestUnmountedArchiveTakesNoFileAndDeniesNone`, `session_test.go`, `renditions_test.go`, `publishers_test.go`, `usage_test.go`, `problems_test.go`, `sandbox_test.go`, `upgrade_test.go`, the dashboard's `history_test.go`, the thumbnails' `store_test.go`, FFmpeg's `parts_test.go`, dispatch's `stream_test.go`, and `cluster.go` and `archive_test.go` of `test/virtual` | As strict: only setup, helpers or layout changed. |

@@ -67,11 +67,9 @@ func shortenTimeouts(t *testing.T, keywords, rtmpAddress string) func(*exec.Cmd)
 }
 
 // writeEndlessStream returns the error of a write, which is os.ErrDeadlineExceeded after 20 s.
-func writeEndlessStream(conn net.Conn) error {
-	err := conn.SetDeadline(time.Now().Add(20 * time.Second))
-	if err == nil {
-		_, err = io.WriteString(conn, "POST /v1/ingest/finals HTTP/1.1\r\nHost: balancer\r\nContent-Length: 1000000000000\r\n\r\n")
-	}
+func writeEndlessStream(t *testing.T, conn net.Conn) error {
+	require.NoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+	_, err := io.WriteString(conn, "POST /v1/ingest/finals HTTP/1.1\r\nHost: balancer\r\nContent-Length: 1000000000000\r\n\r\n")
 	for chunk := make([]byte, 1<<16); err == nil; {
 		_, err = conn.Write(chunk)
 	}
@@ -85,7 +83,7 @@ func TestBalancerDisconnectsAStreamWhoseServerReadsNothing(t *testing.T) {
 	for _, address := range []string{addresses[0], rtmpAddress} {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(t, err)
-		require.NotErrorIs(t, writeEndlessStream(conn), os.ErrDeadlineExceeded)
+		require.NotErrorIs(t, writeEndlessStream(t, conn), os.ErrDeadlineExceeded)
 		require.NoError(t, conn.Close())
 	}
 }
@@ -102,7 +100,7 @@ func TestBalancerKeepsAStreamWhoseServerReadsSlowly(t *testing.T) {
 		conn, err := net.Dial("tcp", addresses[0])
 		require.NoError(t, err)
 		defer conn.Close()
-		require.ErrorIs(t, writeEndlessStream(conn), os.ErrDeadlineExceeded, "the balancer has disconnected the stream")
+		require.ErrorIs(t, writeEndlessStream(t, conn), os.ErrDeadlineExceeded, "the balancer has disconnected the stream")
 	})
 }
 
