@@ -120,7 +120,7 @@ func (s *Server) impairDisk(operation vfstest.Operation) error {
 type idleMachine struct{}
 
 func (idleMachine) GetCores() float64               { return 64 }
-func (idleMachine) ReadMemoryLimit() int64          { return 1 << 40 }
+func (idleMachine) ReadMemoryLimit() int64          { return 1 << 50 } // Admission sees the heap of all parallel tests.
 func (idleMachine) Measure(time.Duration) host.Load { return host.Load{} }
 
 // processLog drops what a paused or killed process logs.
