@@ -40,6 +40,18 @@ func TestServerSelection(t *testing.T) {
 	require.ErrorContains(t, err, "the servers [d] are not among the given ones")
 }
 
+func TestServerSelectionByEtcdRole(t *testing.T) {
+	for draw := range uint32(6) {
+		selector := serverSelector{servers: []Server{{"a", "http://a"}, {"b", "http://b"}, {"c", "http://c"}}, isFailed: map[int]bool{}, leader: "b"}
+		follower, err := selector.acquireServer(scenario.ServerEvent{Target: scenario.TargetFollowerServer, Draw: draw})
+		require.NoError(t, err)
+		require.NotEqual(t, 1, follower)
+		leader, err := selector.acquireServer(scenario.ServerEvent{Target: scenario.TargetLeaderServer, Draw: draw})
+		require.NoError(t, err)
+		require.Equal(t, 1, leader)
+	}
+}
+
 func TestCounterSumsAcrossRestarts(t *testing.T) {
 	var c counter
 	for _, reading := range [][2]float64{{10, 1}, {12, 1}, {15, 2}, {16, 2}} {

@@ -2,14 +2,17 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/part"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
@@ -25,6 +28,7 @@ type serverSelector struct {
 	mutex    sync.Mutex
 	recent   []timedActivity
 	isFailed map[int]bool // By server index.
+	leader   string       // The name from the latest refreshLeader.
 }
 
 type timedActivity struct {
@@ -57,8 +61,10 @@ func (s *serverSelector) acquireServer(event scenario.ServerEvent) (int, error) 
 		count := counts[server.URL] + counts[server.Name]
 		delete(counts, server.URL)
 		delete(counts, server.Name)
+		isLeader := server.Name == s.leader
 		switch {
 		case s.isFailed[index] || count < maxCount:
+		case event.Target == scenario.TargetLeaderServer && !isLeader, event.Target == scenario.TargetFollowerServer && isLeader:
 		case count > maxCount:
 			candidates, maxCount = []int{index}, count
 		default:
@@ -104,7 +110,37 @@ func (r *run) scheduleFaults(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
+// refreshLeader asks the cluster which server leads etcd.
+func (r *run) refreshLeader(ctx context.Context) error {
+	var urls []string
+	for _, server := range r.selector.servers {
+		urls = append(urls, server.URL)
+	}
+	transport := &http.Transport{TLSClientConfig: r.options.TLSConfig.Clone(), DisableKeepAlives: true}
+	client, err := admin.NewClient(admin.ClientOptions{Servers: urls, Token: r.options.AdminToken, HTTPClient: &http.Client{Transport: transport}})
+	if err != nil {
+		return err
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("find the etcd leader: %w", err)
+	}
+	index := slices.IndexFunc(status.Servers, func(server admin.ServerStatus) bool { return server.EtcdRole == admin.EtcdLeader })
+	if index < 0 {
+		return errors.New("no server is the etcd leader")
+	}
+	r.selector.mutex.Lock()
+	defer r.selector.mutex.Unlock()
+	r.selector.leader = status.Servers[index].Name
+	return nil
+}
+
 func (r *run) runFault(ctx context.Context, event scenario.ServerEvent) error {
+	if event.Target == scenario.TargetLeaderServer || event.Target == scenario.TargetFollowerServer {
+		if err := r.refreshLeader(ctx); err != nil {
+			return err
+		}
+	}
 	index, err := r.selector.acquireServer(event)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func (p *Plan) summarizeEvents(s *Scenario) {
 
 func (e Event) describe() string {
 	text := fmt.Sprintf("%s %.3g%% of %s", e.Action, 100*e.Fraction, e.Target)
-	if slices.Contains([]string{TargetIngestServer, TargetJobServer, TargetRandomServer}, e.Target) {
+	if slices.Contains(serverTargets, e.Target) {
 		text = fmt.Sprintf("%s %s", e.Action, e.Target)
 	}
 	if e.Factor != nil {

@@ -200,7 +200,7 @@ func (p *Plan) expandViewers(s *Scenario) {
 
 func (p *Plan) expandServerEvents(s *Scenario) {
 	random := newRandom(p.Seed, streamServers, 0)
-	for _, event := range s.selectEvents(TargetIngestServer, TargetJobServer, TargetRandomServer) {
+	for _, event := range s.selectEvents(serverTargets...) {
 		for start := range event.listStartTimes(p.Duration) {
 			p.ServerEvents = append(p.ServerEvents, ServerEvent{
 				At: start, Action: event.Action, Target: event.Target, Duration: event.getDuration(), Draw: random.Uint32(),

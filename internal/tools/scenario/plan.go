@@ -141,7 +141,7 @@ func (w *Worker) GetStopTime() time.Duration {
 type ServerEvent struct {
 	At       time.Duration
 	Action   Action
-	Target   string        // TargetIngestServer, TargetJobServer or TargetRandomServer.
+	Target   string        // One of serverTargets.
 	Duration time.Duration // Never if the fault is not reverted.
 	Draw     uint32        // A random value that selects among the running servers.
 }

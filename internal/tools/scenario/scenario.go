@@ -43,7 +43,12 @@ const (
 	TargetIngestServer = "ingest_server"
 	TargetJobServer    = "job_server"
 	TargetRandomServer = "random_server"
+	// TargetLeaderServer leads etcd, and TargetFollowerServer is a random other one.
+	TargetLeaderServer   = "leader_server"
+	TargetFollowerServer = "follower_server"
 )
+
+var serverTargets = []string{TargetIngestServer, TargetJobServer, TargetRandomServer, TargetLeaderServer, TargetFollowerServer}
 
 const (
 	phaseUniform = "uniform"

@@ -73,8 +73,10 @@ func (v *validator) requireRange(key string, r Range, high float64) {
 func (s *Scenario) Validate() error {
 	v := &validator{targets: map[string]targetKind{
 		TargetWorkers: kindWorkers, TargetChannels: kindChannels, TargetViewers: kindViewers,
-		TargetIngestServer: kindServer, TargetJobServer: kindServer, TargetRandomServer: kindServer,
 	}}
+	for _, target := range serverTargets {
+		v.targets[target] = kindServer
+	}
 	v.require(s.Duration >= Duration(time.Second) && s.Duration <= maxDuration, "duration is required, from 1s to %v; got %v", maxDuration, s.Duration)
 	v.require(s.Load >= 0.001 && s.Load <= 1000, "load is required, from 0.001 to 1000; got %v", s.Load)
 	requireBetween(v, "decode_cost", s.DecodeCost, 0, 10)
@@ -145,7 +147,7 @@ func (v *validator) checkEventTimes(event Event, runDuration Duration) {
 func (v *validator) checkEventAction(event Event) {
 	action, kind := event.Action, v.targets[event.Target]
 	if kind == "" {
-		v.require(false, "target is %q; expected the name of a group or pool, workers, channels, viewers, ingest_server, job_server or random_server", event.Target)
+		v.require(false, "target is %q; expected the name of a group or pool, workers, channels, viewers, or one of %v", event.Target, serverTargets)
 		return
 	}
 	v.require(slices.Contains(supportedActions[kind], action), "action %q does not apply to %s; expected one of %v", action, kind, supportedActions[kind])
