@@ -24,6 +24,8 @@ The page plays at 3.8 s, and had 0.3 s of buffer left in the worst such fault.
 
 The page starts a new session at a takeover, and stalled for 0.6 to 2 s. It hung in two of those runs, [which is fixed](bugs/page-waits-for-ever.md).
 
+After a standby's takeover, the medians were 6.1 to 7.3 s in hls.js, 5.5 to 6.8 s in Shaka, and 3.8 to 4.3 s on the page.
+
 ## Results through faults
 
 Medians in seconds, for the source / the rendition. "Workers" is a kill, a pause, and a pause of all for 8 s, which sheds and restores. Runs with a time for the first picture joined before the start.
