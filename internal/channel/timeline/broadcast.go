@@ -141,7 +141,7 @@ func (c *Channel) selectOutputs(record *sourceRecord, ladder media.Ladder, selec
 		}
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		c.extendTiming(record, selection.Extension)
-		record.effort, record.isProtected = selection.Effort, selection.IsProtected
+		record.effort, record.isProtected, c.rank = selection.Effort, selection.IsProtected, selection.Rank
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -83,6 +84,7 @@ type Channel struct {
 	firstPreroll []object.Ref      // The result of listFallbackPreroll for segments[0].
 	endedWindows []*Channel        // Oldest first; see ended.go.
 
+	rank job.Rank // Of the latest job.Selection.
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
 	wakeAt   time.Duration

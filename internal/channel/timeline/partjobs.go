@@ -19,7 +19,7 @@ func (c *Channel) GetFeed(sequence int64) (feed job.Feed, exists bool) {
 		SegmentID: job.SegmentID{Channel: c.id, Sequence: sequence}, Source: source.Object, Info: source.Info, Parts: source.Parts, IsComplete: isComplete,
 		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, IsBroadcastStart: source.Index == 0,
 		Taken: c.ListTakenParts(sequence), Deadlines: slices.Clone(source.variants.deadlines),
-		Extension: source.variants.extension,
+		Extension: source.variants.extension, Rank: c.rank,
 	}
 	if s := c.findDependentSegment(sequence); s != nil {
 		for _, earlier := range c.findJobPreroll(s) {

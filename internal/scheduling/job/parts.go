@@ -39,6 +39,8 @@ type Feed struct {
 	Outputs []media.Output
 	// IsProtected and IsBroadcastStart are as in Job.
 	IsProtected, IsBroadcastStart bool
+	// Rank is that of the latest Selection. It is zero from a takeover to the next segment, and in a feed of release 0.4.
+	Rank Rank `json:",omitzero"`
 	// Taken holds, by ladder index, the parts that are listed or have an accepted result. A new attempt can start at any other.
 	Taken PartMasks
 	// Deadlines holds, for each part, the instant on the owner's monotonic clock from which a missing result is a gap.

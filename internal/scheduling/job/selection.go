@@ -21,6 +21,8 @@ type Selection struct {
 	Effort media.Effort
 	// IsProtected is set for a protected channel; see Job.IsProtected.
 	IsProtected bool
+	// Rank is passed on to the feeds of a segment with parts. It is not committed.
+	Rank Rank
 	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.
 	Extension time.Duration
 	// PartExtension is the same for a part, 0 to MaxPartExtension. It applies only to the first segment of a window that has parts.

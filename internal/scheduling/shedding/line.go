@@ -19,27 +19,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-// Rank orders the channels. A channel of lower rank is shed first.
-type Rank struct {
-	IsProtected bool   `json:"protected,omitempty"`
-	Priority    int    `json:"priority,omitempty"`
-	Viewers     int    `json:"viewers,omitempty"`
-	TieBreak    uint32 `json:"tie_break,omitempty"`
-}
-
-// Compare returns a negative number if r is shed before other, and a positive one if after.
-func (r Rank) Compare(other Rank) int {
-	return cmp.Or(compareProtection(r, other), cmp.Compare(r.Priority, other.Priority), cmp.Compare(r.Viewers, other.Viewers), cmp.Compare(r.TieBreak, other.TieBreak))
-}
+// Rank orders the channels, also within the scheduler.
+type Rank = job.Rank
 
 func compareProtection(a, b Rank) int {
-	switch {
-	case a.IsProtected == b.IsProtected:
-		return 0
-	case a.IsProtected:
-		return 1
-	}
-	return -1
+	return Rank{IsProtected: a.IsProtected}.Compare(Rank{IsProtected: b.IsProtected})
 }
 
 // getTopRank returns a rank above that of every channel of one class. Its fields are exact in JSON readers that use floats.
