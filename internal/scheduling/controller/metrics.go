@@ -23,6 +23,8 @@ func (c *Controller) registerMetrics() {
 		func(s Status) float64 { return float64(s.EconomyChannelCount) })
 	addGauge("sparecast_cluster_slow_channels", "Live channels that are encoded with slow settings.",
 		func(s Status) float64 { return float64(s.SlowChannelCount) })
+	addGauge("sparecast_cluster_saturated", "1 while the servers, rather than the workers, limit the admitted work.",
+		func(s Status) float64 { return float64(min(len(s.Bottleneck), 1)) })
 	addGauge("sparecast_cluster_workers", "Usable workers on all servers.",
 		func(s Status) float64 { return float64(s.WorkerCount) })
 	addGauge("sparecast_cluster_status_age_seconds", "Time since this server last received the status from the controller.",

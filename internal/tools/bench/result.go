@@ -58,7 +58,7 @@ func (r *Result) Err() error {
 func (r *Result) computeVerdict() (verdict string, err error) {
 	var failures []string
 	if len(r.Violations) > 0 {
-		failures = append(failures, fmt.Sprintf("promises were violated %d times; the first: %v", r.Coverage.ViolationCount, r.Violations[0]))
+		failures = append(failures, fmt.Sprintf("promises were violated %d times; the first: %v", r.CountViolations(), r.Violations[0]))
 	}
 	if r.StallSeconds > 0 {
 		failures = append(failures, fmt.Sprintf("viewers stalled for %.3f s, first %+v", r.StallSeconds, r.Stalls[:min(1, len(r.Stalls))]))
@@ -145,7 +145,7 @@ func (r *run) buildResult(totals *report.Totals, verdict history.Verdict) *Resul
 		},
 		Capacity: func(at time.Duration) float64 { return timeline[at/time.Second].Capacity },
 		Demand:   func(at time.Duration) float64 { return timeline[at/time.Second].Demand },
-		Verdict:  verdict, Servers: &r.meter.usage, Events: plan.Events,
+		Verdict:  verdict, Servers: &r.meter.usage, Events: plan.Events, SaturatedTimes: r.meter.saturatedTimes,
 	}
 	capacitySource := "scenario"
 	if options.ExternalWorkers {

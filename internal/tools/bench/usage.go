@@ -21,6 +21,7 @@ const (
 	metricGoroutines    = "go_goroutines"
 	metricSentBytes     = "sparecast_sent_bytes_total"
 	metricStorageWrites = "sparecast_store_writes_total"
+	metricSaturated     = "sparecast_cluster_saturated"
 )
 
 // ServerSample shows whether a server's resources stay level. A value that could not be read is 0.
@@ -57,6 +58,8 @@ type usageMeter struct {
 	mutex   sync.Mutex
 	usage   report.ServerUsage
 	samples []ServerSample
+	// saturatedTimes is report.Run.SaturatedTimes.
+	saturatedTimes []time.Duration
 }
 
 // measureUsage reads each server once a second until the end of the plan. A crash loses the
@@ -90,7 +93,7 @@ func (r *run) measureUsage(ctx context.Context) {
 					increase.StorageWriteCount = int64(writes.update(metrics[metricStorageWrites], metrics[metricStartTime]))
 					increase.SentBytes = int64(sent.update(metrics[metricSentBytes], metrics[metricStartTime]))
 				}
-				r.meter.addReading(at, increase, ServerSample{
+				r.meter.addReading(at, increase, metrics[metricSaturated] > 0, ServerSample{
 					Second: int(at / time.Second), Server: server.Name, CPUSeconds: cpu.total, RSSMB: process[metricRSSBytes] / 1e6,
 					Descriptors: int(metrics[metricDescriptors]), Goroutines: int(metrics[metricGoroutines]),
 				})
@@ -100,7 +103,7 @@ func (r *run) measureUsage(ctx context.Context) {
 	readers.Wait()
 }
 
-func (m *usageMeter) addReading(at time.Duration, increase report.ServerUsage, sample ServerSample) {
+func (m *usageMeter) addReading(at time.Duration, increase report.ServerUsage, isSaturated bool, sample ServerSample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if at > m.usage.From && at <= m.usage.To {
@@ -109,6 +112,9 @@ func (m *usageMeter) addReading(at time.Duration, increase report.ServerUsage, s
 		m.usage.SentBytes += increase.SentBytes
 	}
 	m.usage.MaxRSSBytes = max(m.usage.MaxRSSBytes, int64(sample.RSSMB*1e6))
+	if isSaturated {
+		m.saturatedTimes = append(m.saturatedTimes, at)
+	}
 	if at%serverSamplePeriod == 0 {
 		m.samples = append(m.samples, sample)
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"maps"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -25,6 +26,8 @@ type Run struct {
 	Verdict          history.Verdict
 	Events           []scenario.EventSummary
 	Servers          *ServerUsage // Nil for a simulation.
+	// SaturatedTimes has an instant of each second in which the servers, rather than the workers, limited the admitted work.
+	SaturatedTimes []time.Duration
 }
 
 // ServerUsage is what all servers consumed in the interval [From, To) of the run. The interval
@@ -51,7 +54,7 @@ func Build(totals *Totals, run Run) *Report {
 		MeasuredFromSecond:   from,
 		MeasuredToSecond:     to,
 		Violations:           append([]history.Violation{}, run.Verdict.Violations...),
-		ViolationCounts:      run.Verdict.KindCounts,
+		ViolationCounts:      maps.Clone(run.Verdict.KindCounts),
 		CapacityShare:        divide(measured.PublishedPixels, achievablePixels),
 		MissedShare:          entries.computeMissedShare(),
 		InversionShare:       divide(float64(measured.InversionCount), float64(measured.SegmentCount)),
@@ -73,6 +76,7 @@ func Build(totals *Totals, run Run) *Report {
 		}
 		r.Events = append(r.Events, event)
 	}
+	r.addCollapseViolations(totals, run)
 	if run.Servers != nil {
 		r.ClusterFigures = buildClusterFigures(totals, run)
 	}

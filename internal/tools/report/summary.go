@@ -13,7 +13,8 @@ const summaryViolationCount = 10
 // figure is a report field's name and its formatted value.
 type figure struct{ Name, Value string }
 
-func (r *Report) countViolations() int64 {
+// CountViolations includes those whose evidence was not kept.
+func (r *Report) CountViolations() int64 {
 	var total int64
 	for _, count := range r.ViolationCounts {
 		total += count
@@ -34,7 +35,7 @@ func (r *Report) describeRun() string {
 
 func (r *Report) listFigures() []figure {
 	figures := []figure{
-		{"violations", fmt.Sprint(r.countViolations())},
+		{"violations", fmt.Sprint(r.CountViolations())},
 		{"capacity_share", fmt.Sprintf("%.4f", r.CapacityShare)},
 		{"missed_share", fmt.Sprintf("%.5f", r.MissedShare)},
 		{"inversion_share", fmt.Sprintf("%.5f", r.InversionShare)},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
@@ -50,6 +51,7 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 	}
 	failed := running[int(event.Draw)%len(running)]
 	failed.isRunning = false
+	s.accumulator.Record(history.ServerFault{Action: string(event.Action), Time: event.At})
 	workerDelay, peerDelay := time.Duration(0), takeoverDelay
 	switch event.Action {
 	case scenario.ActionPause, scenario.ActionPartition:
