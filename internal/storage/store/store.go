@@ -105,6 +105,8 @@ type Store struct {
 	closing    chan struct{}
 	background sync.WaitGroup
 	stalls     stallDetector
+	// extentPool keeps verification from cycling through options.Pool, which would evict its cache and make all of it resident.
+	extentPool *buffer.Pool
 	// filesystemBytes is what the filesystem has available above its reserve, or -1 if unknown.
 	filesystemBytes atomic.Int64
 	unreadable      []*logFile // After Open, used only by runExpiry.
@@ -136,8 +138,12 @@ func Open(options Options) (*Store, error) {
 	if options.Directory == nil {
 		return nil, errors.New("option Directory is nil")
 	}
+	extentPool, err := buffer.NewPool(2 * maxExtentSize)
+	if err != nil {
+		return nil, err
+	}
 	s := &Store{
-		options: options, files: map[uint64]*logFile{},
+		options: options, extentPool: extentPool, files: map[uint64]*logFile{},
 		writeReady: make(chan struct{}, 1), expiryDue: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	s.options.Directory = timedDirectory{options.Directory, &s.stalls}

@@ -83,7 +83,11 @@ func (s *Store) VerifyExtent(extent Extent) (corrupt []object.Ref, err error) {
 	defer s.background.Done()
 	defer s.releaseFile(file)
 
-	content, err := s.options.Pool.Allocate(extent.Size, buffer.ForRead)
+	pool := s.extentPool
+	if extent.Size > maxExtentSize {
+		pool = s.options.Pool
+	}
+	content, err := pool.Allocate(extent.Size, buffer.ForRead)
 	if err != nil {
 		return nil, err
 	}
