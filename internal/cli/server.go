@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/asynclog"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/wakeup"
 	"github.com/pocket-arena/sparecast/internal/server"
 )
@@ -28,6 +31,11 @@ func newServerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		machine, err := host.Open()
+		if err != nil {
+			return err
+		}
+		wakeup.AdviseHugeHeap(min(machine.ReadMemoryLimit(), cmp.Or(int64(configuration.Limits.Memory), math.MaxInt64)))
 		go wakeup.ScaleProcessors(command.Context())
 		go wakeup.LimitCollections(command.Context())
 		reloader := &server.Reloader{LoadConfig: loadConfig, LogLevel: new(slog.LevelVar)}
