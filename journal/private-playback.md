@@ -59,3 +59,5 @@ So a public segment costs about 15 µs more, and at most once a second one reque
 | nginx's critical errors quote the request, with its token. | nginx appends the request line to every message about a request, and no directive changes it. Discarding that log would hide a full cache disk. |
 | Another CDN keeps public segments for 5 minutes after a ban. | It asks no origin for a hit. A shorter `max-age` only trades the delay for misses; the manual names the purge. |
 | A recovery from one member's disk can lose recent bans. | The commit exists on no remaining disk. That recovery needs `accept_data_loss`. |
+
+`TestEdgeLogsNoTokenAtACacheError` and `TestSharedCacheRevalidatesASegmentWithin5Seconds` show the second and third, and are expected to fail.

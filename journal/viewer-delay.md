@@ -45,6 +45,7 @@ Medians in seconds, for the source / the rendition. "Workers" is a kill, a pause
 Later joins had a picture after 0.2 to 0.8 s in stock players, and 0.5 to 1.2 s on the page, which first loads its scripts. With three B-frames, hls.js was 5.0 to 5.2 s behind (one run).
 
 **Misses.** SRT holds packets for at least 1 s, since less damages frames at a brief pause. With a keyframe every 4 s, the variants listed the first segment 1.7 to 2 s after the source instead of 0.4 s; that was not traced.
+It did not recur with a source of 480x270 on one core: 0.6 and 0.7 s, against 0.6 and 1.0 s with a keyframe every 2 s. So it probably depends on the time to encode that segment, which is saved whole.
 
 ## The releases, alternately
 

@@ -19,3 +19,5 @@
   A position per viewer would need cookies. A view that never catches up would keep the delay for all later viewers.
 - **Tests.** `TestAlignedViewListsABacklogThreeEntriesPerReload`, `TestReadOfTheAlignedViewPacesALaterBacklog`, `TestOwnerThatHasJustStartedDelaysNoAlignedEntry`.
   `TestNativePlayerLosesNoShortSegmentAfterALongStall` is expected to fail.
+
+The pacing lists a backlog up to 18 s late, for which `TestAlignedViewListsABacklogWithin8Seconds` is expected to fail.

@@ -10,3 +10,5 @@
   Two machines are then at fault together, which is outside the guarantees. So is a peer's restart with a certificate that a wrong clock does not accept yet.
   A step that every certificate allows is followed, so one forward brings their expiry nearer for that server.
 - **Test.** `TestClockStepDoesNotEndTheValidityButTimeDoes`. It covers the clock alone; the finder's script showed the bug and the fix on real processes.
+- **Open.** A clock that was behind, and is corrected past a known peer's expiry, looks like a wrong step forward. The server ignores the correction, and accepts that certificate until it restarts or its former clock gets there.
+  Only the neighbors' clocks could tell the two apart. `TestCorrectedClockRefusesAnExpiredPeerCertificate` is expected to fail.

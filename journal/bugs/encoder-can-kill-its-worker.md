@@ -13,3 +13,5 @@ File metadata stays visible: Landlock does not govern `stat`, seccomp sees no pa
 **Cost.** None.
 
 **Test.** `TestProgramCannotSignalTheThreadThatStartedIt`.
+
+**Expected failure.** `TestProgramSeesNoMetadataOfOtherFiles`.

@@ -14,4 +14,5 @@
   than the previous one, which costs as long. `TestSourceListsAShortLastPartWithItsPredecessor` shows it; no player was run.
 - **Remains:** those playlists still list a short last part alone if its segment's duration differs from the previous one's, as with irregular GOPs. Only a delay of every part by 0.4 s would cover that.
   Once in 64 pauses of viewers, a change of supplier inside a GOP with B-frames left a hole of 0.1 s, at which hls.js stalled for 0.6 s. A rendition's part has as many frames as the source's, but in its own decode order, which is the probable cause.
+  `TestRenditionThatResumesInsideARunOfBFramesLeavesNoHole` is expected to fail: after a source's part that ends inside a run of B-frames, a resumed rendition omits one frame's PTS. No player was run on that case.
 - **Test:** `TestShortLastPartIsListedWithItsPredecessor`.

@@ -12,6 +12,6 @@
 | If the publisher's server was the owner, its successor paced nothing. | The successor dates the inherited entries, and paces its own at the first read. | From 22 of 24 to 0 |
 | A killed publisher's audio ended 89 ms before its video. That split the player's buffer, and it slept until the hole. | A stream's last segment gets silence for a gap of over two frames. | Not modeled. In Chromium, 2 of 12 viewers failed and 7 more skipped; then none of 4. |
 
-- **Remains:** each takeover repeats up to 4 s, and a viewer who is about 29 s behind fails as after a long stall.
+- **Remains:** each takeover [repeats media](standby-repeats-media.md), and a viewer who is about 29 s behind fails as after a long stall.
   In one run on busy CPUs, five viewers who started at a rendition's segment from two attempts had a hole of 60 ms between them, and skipped 2 s. That was not traced.
 - **Tests:** `TestNativePlayerLosesNoEntryAtATakeover` plays 160 reload phases through each of 96 takeovers. `TestLastSegmentsAudioEndsWithItsVideo`.

@@ -7,3 +7,4 @@
 - **Cost.** The worker logs the refusal of its session 3 s later.
 - **Limits.** The delay does not help if the worker has moved before its verdict, leaves by itself, or has sent a malformed heartbeat. Other servers then refuse it only once the report arrives, within 2 s.
 - **Test.** `TestQuarantinedWorkerJoinsNoOtherServerBeforeItsQuarantineArrives`.
+- **Expected failure** for those limits: `TestEveryServerRefusesAQuarantinedWorkerAtOnce`.

@@ -116,19 +116,24 @@ func TestDamagedCheckpointDoesNotLeadARecovery(t *testing.T) {
 	require.Positive(t, servers[0].supervisor.damageCount.Load())
 }
 
-// Such a database results from a memory error, or from a copy that an earlier release has sent.
-func TestMemberThatDiffersFromTheMajorityRejoins(t *testing.T) {
-	t.Parallel()
-	_, servers, damaged := startServersWithValue(t)
-	startWorkload(t, servers[(damaged+1)%3], "counter")
-	database := servers[damaged].supervisor.instance.Load().server.Backend()
-	revision := listUntilAnswered(t, servers[damaged], "key")[0].Revision
+// corruptDatabase changes storedValue of "key" in the memory of server's member.
+func corruptDatabase(t *testing.T, server *testServer) {
+	database := server.supervisor.instance.Load().server.Backend()
+	revision := listUntilAnswered(t, server, "key")[0].Revision
 	tx := database.BatchTx()
 	tx.LockOutsideApply()
 	revisions, records := tx.UnsafeRange(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), nil, 0)
 	tx.UnsafePut(schema.Key, bytes.Clone(revisions[0]), bytes.ReplaceAll(records[0], []byte("value"), []byte("VALUE")))
 	tx.Unlock()
 	database.ForceCommit()
+}
+
+// Such a database results from a memory error, or from a copy that an earlier release has sent.
+func TestMemberThatDiffersFromTheMajorityRejoins(t *testing.T) {
+	t.Parallel()
+	_, servers, damaged := startServersWithValue(t)
+	startWorkload(t, servers[(damaged+1)%3], "counter")
+	corruptDatabase(t, servers[damaged])
 	testenv.WaitUntil(t, testTimeout, "the difference is reported", func() bool { return servers[damaged].supervisor.damageCount.Load() > 0 })
 	requireValueOnEachMember(t, servers)
 	for index, server := range servers {

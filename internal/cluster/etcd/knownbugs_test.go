@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
@@ -71,5 +72,17 @@ func TestThreeMembersResumeAfterADeathDuringAPlannedRestart(t *testing.T) {
 			_, _, err := c.client.Get(t.Context(), "counter")
 			return err == nil
 		})
+	})
+}
+
+// Only the periodic comparison with other members finds it. See journal/bugs/memory-error-is-served.md.
+func TestMemoryErrorIsNotServed(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `the member serves "distinctive VALUE"`, func(t *testing.T) {
+		server := startServers(t, createSpecs(t, 1))[0]
+		commitUntilApplied(t, server, kvtest.NewPut("key", 0, storedValue))
+		corruptDatabase(t, server)
+		value := string(listUntilAnswered(t, server, "key")[0].Value)
+		require.Equal(t, storedValue, value, "the member serves %q", value)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
@@ -37,5 +38,37 @@ func TestStreamThatEndsInsideARunOfBFramesRepeatsNoPTS(t *testing.T) {
 		require.NoError(t, err)
 		lastPTS := slices.MaxFunc(first.Video, comparePTS).PTS
 		require.False(t, slices.ContainsFunc(second.Video, func(frame media.Sample) bool { return frame.PTS == lastPTS }), "both streams have PTS %d", lastPTS)
+	})
+}
+
+// See journal/bugs/sampling-misses-wrong-pictures.md.
+func TestVerifyFindsASmallOverlay(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the overlay passes the check", func(t *testing.T) {
+		wrong := *newEncoder(t)
+		wrong.options.Filter = "drawbox=x=12:y=12:w=4:h=4:color=white:t=fill"
+		sample := buildSample(t, &wrong, buildMotionRequest(t, ""))
+		err := newEncoder(t).Verify(t.Context(), sample)
+		require.Error(t, err, "the overlay passes the check")
+		require.ErrorIs(t, err, encoder.ErrWrongPictures)
+	})
+}
+
+// The source's parts are in decode order, and a stream resumes by presentation order. See journal/bugs/hlsjs-stops-before-a-short-part.md.
+func TestRenditionThatResumesInsideARunOfBFramesLeavesNoHole(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `no part has PTS \d+`, func(t *testing.T) {
+		const fullRateIndex = 1
+		p := newTestParts(t, 31)
+		resumed, err := p.muxers[1](nil, p.describe(1, 1, fullRateIndex), p.encode(t, 1)[0][fullRateIndex])
+		require.NoError(t, err)
+		listed, err := mpegts.Demux(slices.Concat(p.parts[0].Data, resumed))
+		require.NoError(t, err)
+		source, err := mpegts.Demux(p.data)
+		require.NoError(t, err)
+		require.Len(t, listed.Video, len(source.Video))
+		for _, expected := range source.Video {
+			require.True(t, slices.ContainsFunc(listed.Video, func(frame media.Sample) bool { return frame.PTS == expected.PTS }), "no part has PTS %d", expected.PTS)
+		}
 	})
 }

@@ -45,6 +45,7 @@ func withProcessID(run func(pid int) error) func(string) error {
 // probes run in a child process. Each target is a file, listener or process of the test.
 var probes = map[string]func(target string) error{
 	"read":           func(path string) error { _, err := os.ReadFile(path); return err },
+	"stat":           func(path string) error { _, err := os.Stat(path); return err },
 	"list":           func(path string) error { _, err := os.ReadDir(path); return err },
 	"write":          func(path string) error { return os.WriteFile(path, []byte("changed"), 0o600) },
 	"remove":         os.Remove,

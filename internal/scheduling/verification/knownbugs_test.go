@@ -35,3 +35,22 @@ func TestManyNamesOfOneTokenRemoveNoRightWorkerOfTheirPool(t *testing.T) {
 		}
 	})
 }
+
+// A check covers about one result in twelve. See journal/bugs/sampling-misses-wrong-pictures.md.
+func TestEveryWrongResultIsChecked(t *testing.T) {
+	knownbug.ExpectFailure(t, `\d+ wrong results are published without a check`, func(t *testing.T) {
+		const suspect = WorkerID(1)
+		p := newPool(12)
+		p.runFor(time.Minute)
+		p.isWrong[suspect], p.checkTimes[suspect] = true, nil
+		uncheckedCount := 0
+		for end := p.now + time.Minute; p.now < end; p.now += 2 * time.Second {
+			if p.publishResult(suspect); len(p.checkTimes[suspect]) > 0 {
+				break
+			}
+			uncheckedCount++
+		}
+		require.Contains(t, p.removedAt, suspect)
+		require.Zero(t, uncheckedCount, "%d wrong results are published without a check", uncheckedCount)
+	})
+}
