@@ -26,7 +26,7 @@ awk '
       "etcd=;(etcd|etcdserver|etcdserverpb|raft|rafthttp|mvcc|bbolt|backend|wal|v3|v3rpc|grpc|transport)[.] scheduler=runScheduler " \
       "control_streams=runSession|flushOutbox|Poller..Poll commits=runCommits playlists=servePlaylist|ReadBatch|ReadPlaylist|WaitForPlaylist " \
       "origin=;origin[.] inputs=serveInput results=serveResults|deliverResults ingest=;ingest[.] copies=;(replica|store)[.] " \
-      "peer_calls=;(peer|routing)[.] health=;(health|membership)[.] http2=http2 http1=;http[.] runtime=runtime.(mcall|mstart|sysmon) other=.", entries, " ")
+      "peer_calls=;(peer|routing)[.] health=;(health|membership)[.] http2=http2|endDelay http1=;http[.] runtime=runtime.(mcall|mstart|sysmon) other=.", entries, " ")
     for (i = 1; i <= count; i++) { split(entries[i], pair, "="); names[i] = pair[1]; patterns[i] = pair[2] }
   }
   {

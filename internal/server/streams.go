@@ -39,6 +39,7 @@ func (q *streamQuota) limitStreams(next http.Handler) http.Handler {
 		if total := q.count.Add(1); connCount.Add(1) > reservedStreams && total > q.limit {
 			panic(http.ErrAbortHandler)
 		}
+		socket.DelayWrites(socket.GetConn(r))
 		next.ServeHTTP(w, r)
 		// net/http would send a short response only after the return, uncounted.
 		_ = http.NewResponseController(w).Flush() // A failure means that the client has disconnected.

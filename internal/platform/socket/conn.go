@@ -41,7 +41,8 @@ type Conn struct {
 	input      *[stagingSize]byte
 
 	writeMutex sync.Mutex
-	staged     []byte // Nil outside CoalesceWrites.
+	staged     []byte                        // Nil outside CoalesceWrites.
+	delayed    atomic.Pointer[delayedWrites] // Set by DelayWrites.
 }
 
 func newConn(conn *net.TCPConn, onClose func()) *Conn {
@@ -74,6 +75,7 @@ func findConn(conn net.Conn) *Conn {
 func (c *Conn) Close() error {
 	defer c.onClose()
 	c.releaseQuota()
+	c.sendDelayedAtClose()
 	return c.Conn.Close()
 }
 
@@ -114,6 +116,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 	sentBytes.Add(int64(len(data)))
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if delayed := c.delayed.Load(); delayed != nil {
+		return c.writeDelayed(delayed, data)
+	}
 	if c.staged == nil {
 		return c.Conn.Write(data)
 	}
@@ -127,10 +132,15 @@ func (c *Conn) Write(data []byte) (int, error) {
 		c.staged = append(c.staged, data...)
 		return len(data), nil
 	}
-	stagedSize := len(c.staged)
-	count, err := (&net.Buffers{c.staged, data}).WriteTo(c.Conn)
-	c.staged = c.staged[:0]
-	return max(0, int(count)-stagedSize), err
+	staged := c.staged
+	c.staged = staged[:0]
+	return c.writeAfter(staged, data)
+}
+
+// writeAfter writes earlier and data with one system call, and returns the number of bytes of data that it has written.
+func (c *Conn) writeAfter(earlier, data []byte) (int, error) {
+	count, err := (&net.Buffers{earlier, data}).WriteTo(c.Conn)
+	return max(0, int(count)-len(earlier)), err
 }
 
 // CoalesceWrites calls write, and joins the small writes to conn that it makes. All have been sent
