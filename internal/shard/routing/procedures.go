@@ -147,6 +147,12 @@ func (r *Router) EndBroadcast(ctx context.Context, id channel.ID, broadcast stri
 
 // CheckJob returns an error that wraps job.ErrClosed if a result would be refused.
 func (r *Router) CheckJob(ctx context.Context, id job.ID) error {
+	// Nearly all calls are local, and take less time than the contexts of a routed one.
+	if view, _ := r.membership.GetView(); view.HasQuorum && r.GetOwner(id.Channel) == view.Self {
+		if err := r.manager.CheckJob(id); !isRetryable(err) {
+			return err
+		}
+	}
 	_, err := checkJob.call(ctx, r, id)
 	return err
 }
