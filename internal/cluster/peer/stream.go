@@ -20,6 +20,8 @@ import (
 const (
 	streamVersion       = 1
 	maxFramesPerMessage = 256
+	// minWriteInterval lets the calls of a busy stream share messages. The first call on an idle stream does not wait.
+	minWriteInterval = 4 * time.Millisecond
 	// streamTimeout is how long a stream may be silent or unwritable.
 	streamTimeout = 3 * pingInterval
 )
@@ -81,12 +83,13 @@ func (s *stream) run(ctx context.Context, conn *websocket.Conn, handle func(fram
 func (s *stream) writeFrames(ctx context.Context, conn *websocket.Conn) error {
 	var frames frameList
 	var message []byte
-	for {
+	for writtenAt := (time.Time{}); ; writtenAt = time.Now() {
 		select {
 		case <-s.ready:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		time.Sleep(minWriteInterval - time.Since(writtenAt))
 		runtime.Gosched() // The goroutines that woke together with the first sender add their frames.
 		s.mutex.Lock()
 		frames, s.queue = s.queue, frames[:0]

@@ -146,3 +146,18 @@ func TestOnlyAStalledConnectionIsReplacedEarly(t *testing.T) {
 		require.Less(t, time.Since(start), time.Second)
 	})
 }
+
+func TestOnlyABusyStreamDelaysItsMessages(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *testServer) {
+		measureCall := func() time.Duration {
+			start := time.Now()
+			_, err := s.Call(t.Context(), s.url, "echo", nil)
+			require.NoError(t, err)
+			return time.Since(start)
+		}
+		measureCall()
+		time.Sleep(minWriteInterval)
+		require.Less(t, measureCall(), minWriteInterval/2)
+		require.InDelta(t, minWriteInterval, measureCall(), float64(minWriteInterval/4))
+	})
+}
