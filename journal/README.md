@@ -18,6 +18,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [parts](parts.md): low latency; segments that are stored and listed while they grow
 - [long-gop-parts](long-gop-parts.md): playlists keep their parts through long GOPs and reconnects
 - [low-latency-runs](low-latency-runs.md): how the checker proves the promises for parts; their cost and faults at full counts
+- [stream-admission](stream-admission.md): capacity, shed order and memory of streams
 - [streams](streams.md): jobs that are fed parts, against one slice per GOP; where a part's time goes
 
 ## Storage and the servers' cost

@@ -78,9 +78,9 @@ func New(options Options) (*Dispatcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	costs := scheduler.NewPixelCosts()
-	if options.Encoder.Kind == encoder.KindFFmpeg {
-		costs = scheduler.NewCodecCosts()
+	costs, tuning := scheduler.NewCodecCosts(), scheduler.NewDefaultTuning()
+	if options.Encoder.Kind != encoder.KindFFmpeg {
+		costs, tuning.SlotMemory = scheduler.NewPixelCosts(), 0
 	}
 	poller, err := socket.NewPoller()
 	if err != nil {
@@ -105,7 +105,7 @@ func New(options Options) (*Dispatcher, error) {
 		trialJobs:          trialJobs{latest: make(map[channel.ID]job.Job)},
 		quarantine:         quarantine{endTimes: make(map[WorkerName]time.Duration)},
 	}
-	d.scheduler, err = scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval, Costs: &costs, OnSlotTime: d.recordSlotTime})
+	d.scheduler, err = scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval, Costs: &costs, Tuning: &tuning, OnSlotTime: d.recordSlotTime})
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,6 @@
 package scheduler
 
-import (
-	"time"
-
-	"github.com/pocket-arena/sparecast/internal/scheduling/job"
-)
+import "time"
 
 // accountAttempt reports an attempt's slot time when it ends. The worker's claim counts only up to the time that this server has seen.
 func (s *Scheduler) accountAttempt(a *attempt) {
@@ -25,12 +21,6 @@ func (s *Scheduler) accountAttempt(a *attempt) {
 	s.accountSlotTime(a.worker, float64(a.threads)*a.share*encodeTime.Seconds(), isUsed)
 }
 
-// accountStreamPart precedes the update of st.busyTime. Threads that share a core each count their share of it.
-func (s *Scheduler) accountStreamPart(st *stream, busyTime time.Duration) {
-	seconds := min(busyTime, s.now-st.startedAt-st.busyTime).Seconds()
-	s.accountSlotTime(st.worker, float64(st.Threads)*seconds/max(1, st.worker.getSharing()), true)
-}
-
 // accountCancelledStream discards the time in which a stream had an undelivered part, until its worker fell silent.
 func (s *Scheduler) accountCancelledStream(st *stream) {
 	f, end := st.feed, s.now
@@ -40,8 +30,7 @@ func (s *Scheduler) accountCancelledStream(st *stream) {
 	if st.worker.liveness != responsive {
 		end -= s.leaseClock - st.worker.renewedAt
 	}
-	savedAt := min(f.fedAt, f.Deadlines[st.nextIndex]-job.PartResultTimeout-f.Extension)
-	s.accountSlotTime(st.worker, float64(st.Threads)*(end-max(st.deliveredAt, savedAt)).Seconds()/st.worker.getSharing(), false)
+	s.accountSlotTime(st.worker, float64(st.Threads)*(end-max(st.deliveredAt, f.getSaveTime(st.nextIndex))).Seconds()/st.worker.getSharing(), false)
 }
 
 func (s *Scheduler) accountSlotTime(w *worker, seconds float64, isUsed bool) {

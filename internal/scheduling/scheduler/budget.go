@@ -36,10 +36,10 @@ func (b *budget) isExhausted() bool { return b.steps <= 0 }
 func (b *budget) spendSteps(count int) { b.steps, b.spentSteps = b.steps-count, b.spentSteps+count }
 
 // budgets are separate, so that jobs which can be shed never take the steps of the lowest rendition.
-type budgets struct{ plan, urgent, planned, deferred, streams budget }
+type budgets struct{ plan, urgent, planned, deferred budget }
 
 // CountSteps returns the steps that planning and matching have taken so far.
 func (s *Scheduler) CountSteps() int {
 	b := &s.budgets
-	return b.plan.spentSteps + b.urgent.spentSteps + b.planned.spentSteps + b.deferred.spentSteps + b.streams.spentSteps
+	return b.plan.spentSteps + b.urgent.spentSteps + b.planned.spentSteps + b.deferred.spentSteps + s.streamSteps
 }

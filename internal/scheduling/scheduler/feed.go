@@ -24,6 +24,9 @@ type feed struct {
 	// previous is the channel's preceding segment, whose workers and keyframes this one probably has too. It may be nil.
 	previous *feed
 	streams  []*stream
+	// decodeWork and encodeWork, by ladder index, are the work of one second of this content.
+	decodeWork float64
+	encodeWork [media.MaxRenditionCount]float64
 	// settled and missing are by ladder index. missing includes the parts that are not saved. Feed.Taken is kept apart
 	// from settled, because a new owner lacks the results that other schedulers gave its predecessor.
 	settled, missing job.PartMasks
@@ -55,11 +58,12 @@ func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
 		f.fedAt = s.now
 	}
 	f.Feed, f.content, f.retryAt = update, s.model.useContent(s.now, update.Channel), 0
+	s.estimateFeedWork(f)
 	for _, st := range slices.Backward(f.streams) {
 		if f.IsComplete && st.nextIndex >= len(f.Parts) && st.needed != 0 {
 			s.cancelStream(st)
 		} else {
-			s.updateStreamLoad(st)
+			s.updateWorkerLoad(st.worker)
 		}
 	}
 	s.updateFeed(f)
@@ -84,6 +88,22 @@ func (s *Scheduler) HasFeed(id job.SegmentID) bool { return s.feeds[id] != nil }
 // getPartDuration returns the mean duration of the saved parts.
 func (f *feed) getPartDuration() time.Duration {
 	return max(f.Info.Duration/time.Duration(len(f.Parts)), TickInterval)
+}
+
+// estimatePartCount returns the number of parts that the complete segment will have.
+func (f *feed) estimatePartCount() int {
+	if duration := f.getPartDuration(); !f.IsComplete {
+		return max(len(f.Parts)+1, int((media.TargetDuration+duration/2)/duration))
+	}
+	return len(f.Parts)
+}
+
+// getSaveTime returns about when a part was saved, or when the newest one was if it is not.
+func (f *feed) getSaveTime(index int) time.Duration {
+	if index >= len(f.Parts) {
+		return f.fedAt
+	}
+	return min(f.fedAt, f.Deadlines[index]-job.PartResultTimeout-f.Extension)
 }
 
 // getCutoff returns the instant after which a saved part of the renditions is of no use.
@@ -177,6 +197,26 @@ func (f *feed) measureUsage(renditions job.RenditionSet) (u usage) {
 		u[index] /= f.Info.Duration.Seconds()
 	}
 	return u
+}
+
+// estimateFeedWork follows a change of the feed or of the costs.
+func (s *Scheduler) estimateFeedWork(f *feed) {
+	u := f.measureUsage(0)
+	f.decodeWork = s.model.costs.computeWork(&u) * f.content.factor
+	for rendition, output := range f.Outputs {
+		u = usage{}
+		u.addOutput(output, media.FrameRange{End: f.Info.FrameCount})
+		f.encodeWork[rendition] = s.model.costs.computeWork(&u) * f.content.factor / f.Info.Duration.Seconds()
+	}
+}
+
+// sumWork returns the work of one second of the renditions' stream.
+func (f *feed) sumWork(renditions job.RenditionSet) float64 {
+	work := f.decodeWork
+	for rendition := range renditions.All() {
+		work += f.encodeWork[rendition]
+	}
+	return work
 }
 
 // estimatePreroll returns the seconds that a stream decodes before a part. The keyframes of the parts that are not

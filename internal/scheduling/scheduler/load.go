@@ -97,7 +97,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 	}
 	var total poolTotals
 	var leavingCapacity, measuredSpeeds, measuredSlotCount float64
-	efficiency := s.model.getEfficiency()
+	efficiency := s.getEfficiency()
 	if s.model.speedSampleCount > 0 {
 		load.Efficiency = efficiency
 	}
@@ -161,7 +161,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 
 // GetPools returns the pools that have usable workers, sorted by name.
 func (s *Scheduler) GetPools() []PoolStatus {
-	byName, efficiency := map[string]*poolTotals{}, s.model.getEfficiency()
+	byName, efficiency := map[string]*poolTotals{}, s.getEfficiency()
 	for _, w := range s.workers {
 		if w.isUsable(s.now) {
 			if byName[w.pool.name] == nil {

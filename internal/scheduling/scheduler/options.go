@@ -62,6 +62,8 @@ type Tuning struct {
 	// BoundedMatching limits the CPU time of a backlog. Without it, a segment that finds no worker is sized
 	// again in each sweep, and a congestion causes hedges and shorter slices.
 	BoundedMatching bool `yaml:"bounded_matching"`
+	// SlotMemory is the bytes that the streams of a worker may hold for each slot. 0 is for an encoder that holds no frames.
+	SlotMemory int `yaml:"slot_memory"`
 	// CostLearning learns the costs of decoding, of each rendition and of each channel's content.
 	CostLearning bool `yaml:"cost_learning"`
 }
@@ -76,6 +78,7 @@ func NewDefaultTuning() Tuning {
 		UrgentTime:      2 * DefaultLeaseDuration,
 		MaxThreads:      MaxThreadCount,
 		ChoiceCount:     8,
+		SlotMemory:      256 << 20,
 		Bundling:        true,
 		Slicing:         true,
 		AssignAhead:     true,

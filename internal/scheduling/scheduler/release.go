@@ -92,7 +92,7 @@ func (s *Scheduler) estimateDrain(w *worker) time.Duration {
 
 // estimateCapacity values a worker without accepted results by its pool.
 func (s *Scheduler) estimateCapacity(w *worker) float64 {
-	return cmp.Or(w.getCapacity(), s.estimatePoolSpeed(w.pool, 0)*float64(w.getUsableSlots())) * s.model.getEfficiency()
+	return cmp.Or(w.getCapacity(), s.estimatePoolSpeed(w.pool, 0)*float64(w.getUsableSlots())) * s.getEfficiency()
 }
 
 func (s *Scheduler) releaseWorker(w *worker) {

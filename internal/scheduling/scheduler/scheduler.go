@@ -101,14 +101,19 @@ type Scheduler struct {
 	// inherited holds the attempts that workers brought from another server.
 	inherited map[job.SegmentID][]*attempt
 
-	feeds         map[job.SegmentID]*feed
-	feedList      []*feed // In order of arrival.
-	feedQueue     []*feed // Has all with a pending job.
-	streams       map[job.StreamID]*stream
-	lastStreamID  job.StreamID
-	streamCursor  int     // In workers.
-	streamShare   float64 // The recent share of streams in the busy slots.
-	hasOldWorkers bool    // As in StreamSupply.
+	feeds           map[job.SegmentID]*feed
+	feedList        []*feed // In order of arrival.
+	feedQueue       []*feed // Has all with a pending job.
+	streams         map[job.StreamID]*stream
+	lastStreamID    job.StreamID
+	streamCursor    int // In workers.
+	streamUsage     streamUsage
+	hasOldWorkers   bool // As in StreamSupply.
+	spareCapacities capacityIndex
+	// preemptedUntil is the deadline up to which the waiting segments have had their claim on the streams' slots.
+	preemptedUntil time.Duration
+	contendedUntil time.Duration
+	streamSteps    int // As in CountSteps.
 
 	model      costModel
 	transfers  []transfer
@@ -145,6 +150,8 @@ type Scheduler struct {
 	optionBuffer    []option
 	sliceBuffer     []media.Slice
 	candidateBuffer []*worker
+	feedBuffer      []*feed
+	victimBuffer    []*stream
 }
 
 // New returns a scheduler with no jobs and no workers.
@@ -161,7 +168,7 @@ func New(options Options) (*Scheduler, error) {
 		pools:             map[string]*pool{},
 		segments:          map[job.SegmentID]*segment{},
 		inherited:         map[job.SegmentID][]*attempt{},
-		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget(), streams: newBudget()},
+		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget()},
 		feeds:             map[job.SegmentID]*feed{},
 		streams:           map[job.StreamID]*stream{},
 		model:             newCostModel(*options.Costs),
@@ -186,8 +193,9 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.losses.recordSweep()
 	s.reviewCongestion()
 	s.reviewSuspensions()
-	s.measureStreamShare()
+	s.reviewStreamLoads()
 	s.reviewFeeds()
+	s.preemptStreamsForJobs()
 	s.matchFeeds()
 	s.planQueue()
 	s.matchJobs()

@@ -18,29 +18,41 @@ type stream struct {
 	feed   *feed
 	worker *worker
 	// needed are the renditions whose parts are taken from it. It is empty exactly in a reservation.
-	needed    job.RenditionSet
+	needed job.RenditionSet
+	// reserved are the renditions for which it holds a share of the worker. It is empty once a successor has taken that.
+	reserved  job.RenditionSet
 	nextIndex int
-	usage     usage // Of one second.
 	// steadyLoad is the slots that it takes in real time, and load its part of worker.streamLoad.
 	steadyLoad, load float64
-	partTime         time.Duration // As planned.
+	// demand is the work per second with which shedding counts its renditions, and usefulWork the part that its speed allows.
+	demand, usefulWork float64
+	prerollSeconds     float64
+	partTime           time.Duration // As planned, and then as last reported.
 	// isLate is set while its next part is within streamHedgeTime of its deadline.
 	isLate bool
 	// isSucceeded is set once the next segment has been matched, so that it needs no reservation.
 	isSucceeded bool
+	isPreempted bool
+	// isSaturated is set if its threads are slower than the source, and isOverlapped while it shares them with its predecessor or successor.
+	isSaturated, isOverlapped bool
 
 	startedAt, deliveredAt time.Duration
-	// The delivered parts have taken busyTime, during which the worker had at most maxSharing threads for each slot.
+	// The delivered parts have taken busyTime. They are in sample until the worker's speed has them, and then in deliveredWork, which is for each thread.
 	deliveredDuration, busyTime time.Duration
-	maxSharing                  float64
+	sample                      streamSample
+	deliveredWork               float64
 }
 
 func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
 	s.lastStreamID++
 	w := planned.worker
+	if planned.mayPreempt {
+		s.preemptForStream(planned)
+	}
 	st := &stream{
-		Stream: planned.Stream, feed: f, worker: w, needed: planned.Renditions, nextIndex: planned.FirstIndex,
-		usage: f.measureUsage(planned.Renditions), steadyLoad: planned.load, partTime: planned.partTime, startedAt: s.now, deliveredAt: s.now,
+		Stream: planned.Stream, feed: f, worker: w, needed: planned.Renditions, reserved: planned.Renditions, nextIndex: planned.FirstIndex,
+		demand: s.estimateDemand(f, planned.Renditions), prerollSeconds: f.estimatePreroll(planned.FirstIndex),
+		partTime: planned.partTime, startedAt: s.now, deliveredAt: s.now,
 	}
 	st.ID, st.SegmentID = s.lastStreamID, f.SegmentID
 	s.counters.Assignments++
@@ -51,13 +63,13 @@ func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
 		s.counters.Retries++
 	}
 	for _, other := range w.streams {
-		if s.isEnding(other, f) {
-			other.steadyLoad, other.load = 0, 0
+		if other.precedes(f, st.FirstIndex) {
+			other.reserved, other.isOverlapped, st.isOverlapped = 0, true, st.isOverlapped || other.needed != 0
 		}
 	}
 	s.streams[st.ID], f.streams, w.streams, w.lastAssignedAt = st, append(f.streams, st), append(w.streams, st), s.now
 	s.actions = append(s.actions, Action{Kind: ActionStartStream, Worker: w.id, Stream: st.Stream})
-	s.updateStreamLoad(st)
+	s.updateWorkerLoad(w)
 	s.updateFeed(f)
 }
 
@@ -78,13 +90,17 @@ func (s *Scheduler) RecordStreamPart(now time.Duration, id job.StreamID, busyTim
 	for rendition := range taken.All() {
 		f.settled[rendition] |= job.NewPartMask(index, index+1)
 	}
-	s.accountStreamPart(st, busyTime)
-	st.deliveredDuration, st.busyTime = st.deliveredDuration+f.Parts[index].Duration, min(st.busyTime+min(busyTime, maxJobLifetime), s.now-st.startedAt)
-	st.nextIndex, st.deliveredAt, st.isLate, st.maxSharing = index+1, s.now, false, max(st.maxSharing, st.worker.getSharing())
+	busyTime = min(max(busyTime, 0), s.now-st.startedAt-st.busyTime)
+	share := st.estimateCoreShare()
+	s.accountSlotTime(st.worker, float64(st.Threads)*busyTime.Seconds()*share, true)
+	st.deliveredDuration, st.busyTime = st.deliveredDuration+f.Parts[index].Duration, st.busyTime+busyTime
+	s.recordPartTime(st, busyTime, share)
+	st.nextIndex, st.deliveredAt, st.isLate = index+1, s.now, false
 	if st.nextIndex == st.EndIndex || f.IsComplete && st.nextIndex == len(f.Parts) {
 		s.finishStream(st)
-	} else {
-		s.updateStreamLoad(st)
+	} else if s.updateWorkerLoad(st.worker); st.isBehind(slowPartFactor) {
+		s.relieveWorker(st.worker)
+		s.reviewStreamEnd(st)
 	}
 	s.updateFeed(f)
 	return taken
@@ -172,9 +188,37 @@ func (s *Scheduler) reviewStream(st *stream) {
 	}
 }
 
+// reviewStreamEnd shortens a stream that is behind its source to the parts that it can still deliver in time, so that its successor starts early.
+func (s *Scheduler) reviewStreamEnd(st *stream) {
+	f, rest := st.feed, st.Stream
+	if st.needed == 0 || st.isPreempted || st.steadyLoad < float64(st.Threads) && st.countBacklog() < maxSteadyBacklog {
+		return
+	}
+	rest.FirstIndex, rest.Renditions = st.nextIndex, st.needed
+	timing := s.newStreamTiming(streamRequest{Stream: rest, feed: f}, st.worker)
+	timing.tolerance += s.tuning.DeadlineMargin
+	timing.isRunning, timing.delayCost, timing.partTime = true, 0, toDuration(f.sumWork(st.Renditions)*f.getPartDuration().Seconds()/(s.getSpeed(st.worker)*speedups[st.Threads]))
+	if st.isBehind(verySlowPartFactor) {
+		timing.partTime = max(timing.partTime, st.partTime)
+	} else if s.now-st.worker.relievedAt > job.PartResultTimeout {
+		timing.partTime = max(timing.partTime, min(st.partTime, time.Duration(float64(st.busyTime)*f.getPartDuration().Seconds()/st.deliveredDuration.Seconds())))
+	}
+	switch endIndex, _ := timing.selectEnd(rest); {
+	case !timing.hasSpareWorkers:
+	case st.needed.Contains(0) && st.countBacklog() > 0 && s.now+timing.partTime+s.tuning.DeadlineMargin > f.getCutoff(st.nextIndex, st.needed):
+		s.loseStream(st)
+	case max(endIndex, st.nextIndex+1) < st.EndIndex:
+		s.shortenStream(st, max(endIndex, st.nextIndex+1))
+	}
+}
+
 // mayHedge allows one hedge at a time, and none for a stream that has just started or delivered: it is catching up.
 func (s *Scheduler) mayHedge(st *stream) bool {
-	return s.tuning.Hedging && !s.isCongested() && s.now-st.deliveredAt > st.partTime+streamHedgeTime &&
+	f, expectedTime := st.feed, min(st.partTime, st.feed.getPartDuration())
+	if st.nextIndex == st.FirstIndex {
+		expectedTime += time.Duration(float64(expectedTime) * (job.LookaheadShare + f.estimateLateSeconds(st.Renditions, 0, st.prerollSeconds)/f.getPartDuration().Seconds()))
+	}
+	return s.tuning.Hedging && !s.isCongested() && s.now-st.deliveredAt > expectedTime+streamHedgeTime &&
 		!slices.ContainsFunc(st.feed.streams, func(other *stream) bool { return other.isLate })
 }
 
@@ -188,10 +232,11 @@ func (s *Scheduler) shortenStream(st *stream, endIndex int) {
 // finishStream follows a stream's last part.
 func (s *Scheduler) finishStream(st *stream) {
 	s.recordStreamSuccess(st)
-	if st.needed = 0; st.EndIndex < len(st.feed.Parts) || !st.feed.IsComplete || st.isSucceeded || st.steadyLoad >= float64(st.Threads) {
+	isCut := st.EndIndex < len(st.feed.Parts) || !st.feed.IsComplete
+	if st.needed = 0; st.reserved == 0 || st.isSucceeded || isCut && !st.isPreempted || st.steadyLoad >= float64(st.Threads) {
 		s.removeStream(st)
 	} else {
-		s.updateStreamLoad(st)
+		s.updateWorkerLoad(st.worker)
 	}
 }
 

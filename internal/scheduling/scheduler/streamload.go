@@ -15,8 +15,17 @@ import (
 // maxSteadyBacklog is the number of saved parts that a stream in real time has not delivered.
 const maxSteadyBacklog = 2
 
-// lateSharing is the least factor by which a stream without any result may have been slowed by something else than its worker's speed.
-const lateSharing = 1.5
+// streamReserve is the share of their load that streams keep free. Unlike bundles, they have no queue that absorbs an error of the cut line.
+const streamReserve = 0.04
+
+// A part that takes slowPartFactor times its duration is no noise. From verySlowPartFactor on, the next ones are expected to take as long.
+const slowPartFactor, verySlowPartFactor = 1.2, 1.7
+
+// minBundleShare is the least share of a core that streams must leave to a bundle.
+const minBundleShare = 0.5
+
+// The memory of a stream, in bytes: its process, and for each pixel of the source and of the outputs (journal/stream-admission.md).
+const streamBaseMemory, sourcePixelMemory, outputPixelMemory = 20 << 20, 20, 60
 
 // divideSlots returns the slots that streams with the given load leave to bundles, and the share of a core that each has.
 func divideSlots(slotCount int, streamLoad float64) (bundleSlots int, share float64) {
@@ -30,7 +39,7 @@ func divideSlots(slotCount int, streamLoad float64) (bundleSlots int, share floa
 	return bundleSlots, min(1, rest/float64(bundleSlots))
 }
 
-// countBlockedSlots returns the slots that streams with the given load use or strand. The more of the pool's work
+// countBlockedSlots returns the slots that streams with the given load use, strand or keep free. The more of the pool's work
 // consists of streams, the fewer bundles there are for the rest of a shared core.
 func (s *Scheduler) countBlockedSlots(w *worker, streamLoad float64) float64 {
 	if streamLoad == 0 {
@@ -39,21 +48,50 @@ func (s *Scheduler) countBlockedSlots(w *worker, streamLoad float64) float64 {
 	slotCount := w.getUsableSlots()
 	bundleSlots, share := divideSlots(slotCount, streamLoad)
 	blocked := float64(slotCount) - float64(bundleSlots)*share
-	return blocked + s.streamShare*s.streamShare*(math.Ceil(blocked)-blocked)
+	streamShare := s.streamUsage.getStreamShare()
+	return streamReserve*streamLoad + blocked + streamShare*streamShare*(math.Ceil(blocked)-blocked)
 }
 
-// measureStreamShare is called by each sweep.
-func (s *Scheduler) measureStreamShare() {
-	const rate = float64(sweepInterval) / float64(media.TargetDuration)
-	if len(s.streams) == 0 {
-		s.streamShare -= rate * s.streamShare
-		return
+// streamUsage holds the recent means of sums over the workers, in work per second.
+type streamUsage struct {
+	// blocked is what streams use or strand, and bundles what bundles use.
+	blocked, bundles float64
+	// useful is the demand that the first attempts satisfy, and spent their part of blocked.
+	useful, spent float64
+}
+
+// getStreamShare returns the share of streams in the busy slots.
+func (u *streamUsage) getStreamShare() float64 { return u.blocked / max(u.blocked+u.bundles, 1) }
+
+// getEfficiency returns the useful share of the work of slots. That of streams follows their current placement: it
+// changes with each move of the cut line, and a longer memory would make the line swing.
+func (s *Scheduler) getEfficiency() float64 {
+	u, efficiency := &s.streamUsage, s.model.getEfficiency()
+	return efficiency + u.getStreamShare()*((u.useful+efficiency)/(u.spent+1)-efficiency)
+}
+
+// reviewStreamLoads measures streamUsage, and rebuilds spareCapacities. It is called by each sweep.
+func (s *Scheduler) reviewStreamLoads() {
+	const rate = float64(sweepInterval) / float64(media.TargetDuration/2)
+	s.spareCapacities.removeWorkers()
+	var current streamUsage
+	for index := 0; index < len(s.workers) && s.streamUsage.blocked+float64(len(s.streams)) >= 1; index++ {
+		w := s.workers[index]
+		speed := s.getSpeed(w)
+		blocked := speed * s.countBlockedSlots(w, w.streamLoad)
+		current.blocked, current.bundles = current.blocked+blocked, current.bundles+speed*float64(min(len(w.attempts), w.slots))
+		for _, st := range w.streams {
+			if st.reserved != 0 && st.feed.lostCount == 0 && !st.isPreempted {
+				current.useful, current.spent = current.useful+st.usefulWork, current.spent+blocked*st.load/w.streamLoad
+			}
+		}
+		if (w.streamLoad > 0 || len(w.attempts) == 0) && s.acceptsStreams(w) {
+			s.spareCapacities.insertWorker(w, (float64(w.getUsableSlots())-w.streamLoad)*speed)
+		}
 	}
-	var streamSlots, bundleSlots float64
-	for _, w := range s.workers {
-		streamSlots, bundleSlots = streamSlots+w.streamLoad, bundleSlots+float64(min(len(w.attempts), w.slots))
-	}
-	s.streamShare += rate * (streamSlots/max(streamSlots+bundleSlots, 0.01) - s.streamShare)
+	u := &s.streamUsage
+	u.blocked, u.bundles = u.blocked+rate*(current.blocked-u.blocked), u.bundles+rate*(current.bundles-u.bundles)
+	u.useful, u.spent = u.useful+rate*(current.useful-u.useful), u.spent+rate*(current.spent-u.spent)
 }
 
 func (w *worker) getBundleSlots() int {
@@ -76,90 +114,66 @@ func (w *worker) countEncodingThreads(instant time.Duration) (count int) {
 	return count
 }
 
-// getSharing returns the most by which the worker's other threads can slow a stream down.
-func (w *worker) getSharing() float64 {
-	threadCount := w.countEncodingThreads(0)
-	for _, st := range w.streams {
-		if st.needed != 0 && st.steadyLoad > 0 {
-			threadCount += st.Threads
-		}
+// countBacklog returns the number of saved parts that the stream has yet to deliver.
+func (st *stream) countBacklog() int {
+	if st.needed == 0 {
+		return 0
 	}
-	return max(1, float64(threadCount)/float64(max(1, w.slots)))
+	return max(0, min(st.EndIndex, len(st.feed.Parts))-st.nextIndex)
 }
 
-// updateStreamLoad gives a stream that is behind its source all of its threads.
-func (s *Scheduler) updateStreamLoad(st *stream) {
-	load := st.steadyLoad
-	if min(st.EndIndex, len(st.feed.Parts))-st.nextIndex > maxSteadyBacklog {
-		load = float64(st.Threads)
-	}
-	if load != st.load {
-		st.load = load
-		s.updateWorkerLoad(st.worker)
-	}
+// isBehind reports whether the stream's latest part has taken over factor times its duration.
+func (st *stream) isBehind(factor float64) bool {
+	return st.partTime.Seconds() > factor*st.feed.getPartDuration().Seconds()
 }
 
+// computeStreamLoad returns the slots whose cores or memory a stream of the renditions takes in real time.
+func (s *Scheduler) computeStreamLoad(w *worker, f *feed, renditions job.RenditionSet, threadCount int) float64 {
+	if renditions == 0 {
+		return 0
+	}
+	threadLoad := min(1, f.sumWork(renditions)/(s.getSpeed(w)*speedups[threadCount]))
+	return max(threadLoad*float64(threadCount), s.computeMemoryLoad(f, renditions, threadCount))
+}
+
+// computeMemoryLoad leaves what exceeds the slots of its threads to the worker's spare memory, as for a bundle.
+func (s *Scheduler) computeMemoryLoad(f *feed, renditions job.RenditionSet, threadCount int) float64 {
+	if s.tuning.SlotMemory == 0 {
+		return 0
+	}
+	size := streamBaseMemory + sourcePixelMemory*float64(f.Info.Width)*float64(f.Info.Height)
+	for rendition := range renditions.All() {
+		size += outputPixelMemory * float64(f.Outputs[rendition].Width) * float64(f.Outputs[rendition].Height)
+	}
+	return min(float64(threadCount), size/float64(s.tuning.SlotMemory))
+}
+
+// addCatchUpLoad returns the load with which a stream also works off lateSeconds of media within catchUpTime.
+func addCatchUpLoad(steadyLoad, lateSeconds float64, catchUpTime time.Duration, threadCount int) float64 {
+	return min(float64(threadCount), steadyLoad*(1+lateSeconds/catchUpTime.Seconds()))
+}
+
+// estimateLateSeconds returns the media whose work a stream of the renditions has to do before the part at nextIndex is in real time.
+func (f *feed) estimateLateSeconds(renditions job.RenditionSet, backlog int, prerollSeconds float64) float64 {
+	return float64(max(0, backlog))*f.getPartDuration().Seconds() + prerollSeconds*f.decodeWork/f.sumWork(renditions)
+}
+
+// updateWorkerLoad derives the loads of the worker's streams again.
 func (s *Scheduler) updateWorkerLoad(w *worker) {
 	w.streamLoad = 0
 	for _, st := range w.streams {
+		f, prerollSeconds := st.feed, 0.0
+		if st.nextIndex == st.FirstIndex {
+			prerollSeconds = st.prerollSeconds
+		}
+		st.steadyLoad = s.computeStreamLoad(w, f, st.reserved, st.Threads)
+		st.load = addCatchUpLoad(st.steadyLoad, f.estimateLateSeconds(st.reserved, st.countBacklog()-maxSteadyBacklog, prerollSeconds), media.TargetDuration/2, st.Threads)
+		if lateCount := st.countBacklog() - maxSteadyBacklog + 1; st.reserved == 0 && lateCount > 0 {
+			st.load = s.computeStreamLoad(w, f, st.Renditions, st.Threads) * float64(lateCount) * f.getPartDuration().Seconds() / (media.TargetDuration / 2).Seconds()
+		}
 		w.streamLoad += st.load
+		pace := s.getSpeed(w) * speedups[st.Threads] / f.sumWork(st.Renditions)
+		st.usefulWork, st.isSaturated = st.demand*min(1, pace), pace < fillShare
 	}
 	s.updateWorker(w)
-}
-
-// recordStreamSpeed learns from the parts that a stream has delivered, and returns their work for each thread.
-func (s *Scheduler) recordStreamSpeed(st *stream) (work float64) {
-	w, f, seconds := st.worker, st.feed, max(st.busyTime, time.Microsecond).Seconds()
-	sample := encodeSample{usage: st.usage, seconds: seconds * speedups[st.Threads] / f.content.factor}
-	for index := range sample.usage {
-		sample.usage[index] *= st.deliveredDuration.Seconds()
-	}
-	sample.usage[decodeIndex] += st.usage[decodeIndex] * f.estimatePreroll(st.FirstIndex)
-	getWork := func() float64 {
-		return s.model.costs.computeWork(&sample.usage) * f.content.factor / speedups[st.Threads]
-	}
-	if w.isPenalized {
-		return getWork()
-	}
-	if s.tuning.CostLearning && st.maxSharing == 1 {
-		s.learnEncode(w, f.content, &sample, seconds)
-	}
-	// A shared core only bounds the speed.
-	work = getWork()
-	w.provenSpeed = max(w.provenSpeed, work/max(s.now-st.startedAt, time.Microsecond).Seconds())
-	s.recordSpeed(w, min(max(s.getSpeed(w), work/seconds), st.maxSharing*work/seconds), seconds)
-	return work
-}
-
-// recordStreamSuccess credits the worker. The server cannot time an encode that waits for its input, so it takes the
-// reported speed, as far as updateSpeed believes that.
-func (s *Scheduler) recordStreamSuccess(st *stream) {
-	w := st.worker
-	if st.deliveredDuration == 0 {
-		return
-	}
-	w.failureCount = 0
-	slotWork := s.recordStreamSpeed(st) * float64(st.Threads)
-	w.addMeterSample(s.now, slotWork, slotWork/s.getSpeed(w))
-	occupiedCount := w.countOccupiedSlots() + int(math.Ceil(w.streamLoad))
-	w.meter.provenSlotCount = max(w.meter.provenSlotCount, occupiedCount, st.Threads)
-	if st.feed.lostCount == 0 && w.streamLoad > 0 {
-		s.model.usefulWork += s.estimateDemand(st.feed, st.Renditions) * st.deliveredDuration.Seconds()
-		s.model.spentWork += slotWork * max(1, s.countBlockedSlots(w, w.streamLoad)/w.streamLoad)
-	}
-	s.raiseSlotLimit(w, occupiedCount)
-	s.learnSlotSpeed(w)
-}
-
-// recordLateStream is recordLateAttempt for a stream. Without a delivered part, only the time that has passed bounds the speed.
-func (s *Scheduler) recordLateStream(st *stream) {
-	w := st.worker
-	if w.liveness != responsive || s.isCongested() || !s.recordWorkerFailure(w, st.startedAt) {
-		return
-	}
-	if st.deliveredDuration == 0 {
-		st.deliveredDuration, st.busyTime = st.feed.getPartDuration(), min(s.now-st.startedAt, job.PartResultTimeout)
-		st.maxSharing = max(st.maxSharing, w.getSharing(), lateSharing)
-	}
-	s.recordStreamSpeed(st)
 }

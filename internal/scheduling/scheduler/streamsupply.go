@@ -10,28 +10,40 @@ import (
 // The share of the slots whose workers take streams, below which a pool stops running them, and above which it resumes.
 const minStreamingShare, resumedStreamingShare = 0.4, 0.6
 
+// referenceSpeed is that of a core of which the default ladder of 1080p60 needs 1.75, as in docs/sizing.md.
+const referenceSpeed = 43e6
+
 // StreamSupply says which streams a pool can run. The zero value, as for a pool without workers, allows all.
 type StreamSupply struct {
 	// HasOldWorkers is set while most slots belong to workers whose release has no streams.
 	HasOldWorkers bool `json:"has_old_workers,omitempty"`
-	// Speed is the work per second of one stream on an average worker, or 0 if none is measured.
+	// Speed is the work per second of one stream on an average worker. Release 0.4 reports 0 if none is measured.
 	Speed float64 `json:"speed,omitempty"`
 }
 
 func (s *Scheduler) measureStreamSupply() StreamSupply {
-	var slotCount, streamingCount, measuredCount, speeds float64
+	var slotCount, streamingCount, measuredCount, speeds, threadGains float64
 	for _, w := range s.workers {
 		if slotCount += float64(w.slots); !w.canStream {
 			continue
 		}
-		if streamingCount += float64(w.slots); w.isMeasured() {
-			measuredCount, speeds = measuredCount+float64(w.slots), speeds+float64(w.slots)*w.speed*speedups[min(w.slots, s.tuning.MaxThreads)]
+		gain := float64(w.slots) * speedups[min(w.slots, s.tuning.MaxThreads)]
+		if streamingCount, threadGains = streamingCount+float64(w.slots), threadGains+gain; w.isMeasured() {
+			measuredCount, speeds = measuredCount+float64(w.slots), speeds+w.speed*gain
 		}
+	}
+	// A broadcast keeps its extension, so the first few measurements of a large pool can only raise that of the reference.
+	speed, assumedSpeed := speeds/max(measuredCount, 1), referenceSpeed*max(1, threadGains/max(streamingCount, 1))
+	switch isKnown := s.model.speedSampleCount >= minPoolSampleCount; {
+	case measuredCount == 0 && isKnown:
+		speed = assumedSpeed * s.model.typicalSpeed / referenceSpeed
+	case measuredCount == 0, !isKnown && 2*measuredCount < streamingCount && speed > assumedSpeed:
+		speed = assumedSpeed
 	}
 	if slotCount > 0 {
 		s.hasOldWorkers = streamingCount < minStreamingShare*slotCount || s.hasOldWorkers && streamingCount < resumedStreamingShare*slotCount
 	}
-	return StreamSupply{HasOldWorkers: s.hasOldWorkers, Speed: speeds / max(measuredCount, 1)}
+	return StreamSupply{HasOldWorkers: s.hasOldWorkers, Speed: speed}
 }
 
 // ComputePartExtension returns the extra time with which an average worker delivers the parts of the highest output for a

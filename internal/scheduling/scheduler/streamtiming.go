@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
@@ -15,19 +14,38 @@ type streamTiming struct {
 	decodeShare                                 float64 // Of the stream's work.
 	// hasSpareWorkers is set if the parts after an early end would run beside this stream, and not after it.
 	hasSpareWorkers bool
+	isRunning       bool // Its preroll is decoded.
+	delayCost       float64
+}
+
+// newStreamTiming leaves partTime to the caller.
+func (s *Scheduler) newStreamTiming(request streamRequest, w *worker) streamTiming {
+	f, sliceTransferTime := request.feed, max(w.fetchTime, w.uploadTime)
+	timing := streamTiming{
+		feed: f, startsAt: s.now, tolerance: request.tolerance - s.tuning.DeadlineMargin, decodeShare: f.decodeWork / f.sumWork(request.Renditions),
+		transferTime:    max(min(sliceTransferTime, maxStreamTransferTime), sliceTransferTime/partsPerSlice),
+		hasSpareWorkers: len(s.workers) > maxExhaustiveCount || s.available.workerCount > 1, delayCost: fullDelayCost,
+	}
+	if request.Renditions == job.LowestRendition || request.Renditions.Contains(0) && f.lostCount > 0 {
+		timing.tolerance += job.LowestPartGrace
+	}
+	if s.hasIdleSlots {
+		timing.delayCost = idleDelayCost
+	}
+	return timing
 }
 
 // selectEnd returns the end with the least cost among those up to which every part is in time, or run.FirstIndex.
 // A worker that is slower than the source thereby gets one GOP, or less, and the next worker the following one.
 func (t *streamTiming) selectEnd(run job.Stream) (endIndex int, leastCost float64) {
 	f, duration := t.feed, t.feed.getPartDuration()
-	expectedCount := len(f.Parts)
-	if !f.IsComplete {
-		expectedCount = max(expectedCount+1, int((media.TargetDuration+duration/2)/duration))
-	}
+	expectedCount := f.estimatePartCount()
 	getSaveTime := func(index int) time.Duration { return f.fedAt + duration*time.Duration(max(0, index+1-len(f.Parts))) }
 	heldTime := time.Duration(job.LookaheadShare * float64(t.partTime))
-	end := t.startsAt + time.Duration(f.estimatePreroll(run.FirstIndex)/duration.Seconds()*t.decodeShare*float64(t.partTime))
+	end := t.startsAt
+	if !t.isRunning {
+		end += time.Duration(f.estimatePreroll(run.FirstIndex) / duration.Seconds() * t.decodeShare * float64(t.partTime))
+	}
 	endIndex, leastCost = run.FirstIndex, math.Inf(1)
 	var deadline, maxDelay time.Duration
 	for index, lastIndex := run.FirstIndex, min(run.EndIndex, expectedCount)-1; index <= lastIndex; index++ {
@@ -38,7 +56,7 @@ func (t *streamTiming) selectEnd(run job.Stream) (endIndex int, leastCost float6
 		if end+2*t.transferTime > deadline+t.tolerance {
 			break
 		}
-		cost, cutIndex := streamDelayCost*max(0, max(maxDelay, end-getSaveTime(index))-f.Extension).Seconds(), run.EndIndex
+		cost, cutIndex := t.delayCost*max(0, max(maxDelay, end-getSaveTime(index))-f.Extension).Seconds(), run.EndIndex
 		if index < lastIndex {
 			cutIndex = index + 1
 			cost += (cutSeconds + t.decodeShare*f.estimatePreroll(cutIndex)) / (duration.Seconds() * float64(cutIndex-run.FirstIndex))

@@ -59,6 +59,7 @@ type worker struct {
 	heldBundles []job.Bundle
 	canStream   bool
 	streams     []*stream
+	relievedAt  time.Duration
 	streamLoad  float64 // In slots; see streamload.go.
 
 	lease

@@ -48,51 +48,6 @@ events: [{at: 12s, action: slow, target: runners, fraction: 0.6, factor: 0.4, du
 	})
 }
 
-// From second 84 on, the capacity is 2.3 times what the lowest renditions need. The test passes in standard latency.
-func TestLowestStreamsRecoverFromSlowdownsOfTheirWorkers(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "too many gaps in 160p30", func(t *testing.T) {
-		requirePublished(t, `
-duration: 140s
-load: 1.3
-decode_cost: 0.15
-channels: [{name: live, count: 24, source: 720p60, keyframe_interval: 4s, latency_mode: low}]
-workers: [{name: runners, count: 3, slots: 4}]
-events: [{at: 24s, action: slow, target: runners, factor: 0.45, duration: 12s, period: 24s, repeat_count: 3}]
-`, Options{}, "160p30", 114, 132)
-	})
-}
-
-// Only the protected channels have 720p60, and they need a sixth of the capacity. The test passes with the others in standard latency.
-func TestProtectedChannelsPrecedeUnprotectedStreams(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "too many gaps in 720p60", func(t *testing.T) {
-		requirePublished(t, `
-duration: 130s
-load: 1.2
-decode_cost: 0.15
-channels:
-  - {name: finals, count: 3, protected: true, latency_mode: low}
-  - {name: others, count: 40, source: 720p60, latency_mode: low}
-workers: [{name: runners, count: 8, slots: 4}]
-`, Options{}, "720p60", 30, 122)
-	})
-}
-
-// The test passes with a keyframe_interval of 2 s.
-func TestStreamsThatStartOnUnmeasuredWorkersGetTheWholeLadder(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "too many gaps in 720p60", func(t *testing.T) {
-		requirePublished(t, `
-duration: 70s
-load: 0.4
-decode_cost: 0.15
-channels: [{name: live, count: 12, latency_mode: low, keyframe_interval: 4s}]
-workers: [{name: runners, count: 53}]
-`, Options{}, "720p60", 30, 62)
-	})
-}
-
 // Shedding 720p60 suffices. The test passes with uniform phases.
 func TestShortfallWithAlignedSegmentsCostsOnlyTheHighestRendition(t *testing.T) {
 	t.Parallel()

@@ -85,6 +85,8 @@ type BaselineTuning struct {
 
 // NewDefaultParameters returns the product's tuning and the default model.
 func NewDefaultParameters() *Parameters {
+	tuning := scheduler.NewDefaultTuning()
+	tuning.SlotMemory = 0 // As for the synthetic encoder. A scenario's load gives its slots any speed.
 	return &Parameters{
 		Model: Model{
 			MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond,
@@ -96,7 +98,7 @@ func NewDefaultParameters() *Parameters {
 			Part: 2500 * time.Microsecond, PartResult: 400 * time.Microsecond,
 		},
 		Playlist:  timeline.NewDefaultTiming(),
-		Scheduler: scheduler.NewDefaultTuning(),
+		Scheduler: tuning,
 		Shedding:  shedding.NewDefaultTuning(),
 		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MaxBacklog: time.Second},
 	}

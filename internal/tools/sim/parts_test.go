@@ -20,3 +20,41 @@ func TestLowLatencyChannelsAreEncodedByStreams(t *testing.T) {
 	require.Less(t, result.Renditions["160p30"].PublishMsP99, standard.Renditions["160p30"].PublishMsP99, "parts do not wait for the listing offset")
 	require.Equal(t, result, runPlan(t, plan, Options{}), "a run is deterministic")
 }
+
+// From second 84 on, the capacity is 2.3 times what the lowest renditions need.
+func TestLowestStreamsRecoverFromSlowdownsOfTheirWorkers(t *testing.T) {
+	t.Parallel()
+	requirePublished(t, `
+duration: 140s
+load: 1.3
+decode_cost: 0.15
+channels: [{name: live, count: 24, source: 720p60, keyframe_interval: 4s, latency_mode: low}]
+workers: [{name: runners, count: 3, slots: 4}]
+events: [{at: 24s, action: slow, target: runners, factor: 0.45, duration: 12s, period: 24s, repeat_count: 3}]
+`, Options{}, "160p30", 114, 132)
+}
+
+// Only the protected channels have 720p60, and they need a sixth of the capacity.
+func TestProtectedChannelsPrecedeUnprotectedStreams(t *testing.T) {
+	t.Parallel()
+	requirePublished(t, `
+duration: 130s
+load: 1.2
+decode_cost: 0.15
+channels:
+  - {name: finals, count: 3, protected: true, latency_mode: low}
+  - {name: others, count: 40, source: 720p60, latency_mode: low}
+workers: [{name: runners, count: 8, slots: 4}]
+`, Options{}, "720p60", 30, 122)
+}
+
+func TestStreamsThatStartOnUnmeasuredWorkersGetTheWholeLadder(t *testing.T) {
+	t.Parallel()
+	requirePublished(t, `
+duration: 70s
+load: 0.4
+decode_cost: 0.15
+channels: [{name: live, count: 12, latency_mode: low, keyframe_interval: 4s}]
+workers: [{name: runners, count: 53}]
+`, Options{}, "720p60", 30, 62)
+}

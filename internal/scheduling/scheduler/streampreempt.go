@@ -1,0 +1,249 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// The cut line applies to new segments, and never to a lowest rendition. Until it has moved, and below it, the shed order is kept by preemption:
+//
+//	A stream that finds no room takes it from the streams and bundles that are shed before it (preemptForStream).
+//	A whole job that is about to miss its deadline takes it from such streams (preemptStreamsForJobs).
+//	A worker that has slowed down loses such streams, until the others are in time (relieveWorker).
+//
+// An encoder cannot drop one output, so a preempted stream ends early. Its other renditions resume in a new one.
+
+const (
+	// A worker is relieved once a stream is behind and the load exceeds maxOverload of the slots. relievedLoad lets the others catch up.
+	maxOverload, relievedLoad = 1.12, 0.95
+	// preemptedPrerollCost is the cost of one second that a preempted stream's successor takes to decode its preroll, which endangers its first part.
+	preemptedPrerollCost = 2
+)
+
+// A tier groups the jobs that are shed together. The highest tier is shed first.
+type tier int
+
+// computeTier puts the lowest renditions before all others, and within both groups the protected channels first.
+func computeTier(isProtected bool, rendition int) tier {
+	switch {
+	case rendition == 0 && isProtected:
+		return 0
+	case rendition == 0 || isProtected:
+		return tier(1 + rendition)
+	}
+	return tier(1 + media.MaxRenditionCount + rendition)
+}
+
+func (f *feed) getTier(rendition int) tier { return computeTier(f.IsProtected, rendition) }
+
+// claim is the position in the shed order of a job that needs room.
+type claim struct {
+	tier tier
+	// rank is set for a stream of the lowest rendition, whose channels the cut line does not order.
+	rank *job.Rank
+}
+
+func (r *streamRequest) getClaim() claim {
+	if r.Renditions == job.LowestRendition {
+		return claim{tier: r.feed.getTier(0), rank: &r.feed.Rank}
+	}
+	return claim{tier: r.feed.getTier(r.Renditions.GetLast())}
+}
+
+// selectKeptRenditions returns the renditions of a stream that are not shed before the claim. Channels of equal priority and viewers do not preempt each other.
+func (c claim) selectKeptRenditions(st *stream) (kept job.RenditionSet) {
+	rank := &st.feed.Rank
+	isOutranked := c.rank != nil && cmp.Or(cmp.Compare(c.rank.Priority, rank.Priority), cmp.Compare(c.rank.Viewers, rank.Viewers)) > 0
+	for rendition := range st.reserved.All() {
+		if other := st.feed.getTier(rendition); other < c.tier || other == c.tier && !isOutranked {
+			kept |= job.NewRenditionSet(rendition)
+		}
+	}
+	return kept
+}
+
+// computePreemptibleLoad returns the slots that a claim can take from a stream.
+func (s *Scheduler) computePreemptibleLoad(c claim, st *stream) float64 {
+	if kept := c.selectKeptRenditions(st); kept != st.reserved {
+		return max(0, st.load-s.computeStreamLoad(st.worker, st.feed, kept, st.Threads))
+	}
+	return 0
+}
+
+func (s *Scheduler) sumPreemptibleLoads(request streamRequest, w *worker) (load float64) {
+	for _, st := range w.streams {
+		if !st.precedes(request.feed, request.FirstIndex) {
+			load += s.computePreemptibleLoad(request.getClaim(), st)
+		}
+	}
+	return load
+}
+
+// isPreemptible reports whether a bundle yields to a claim. Its own lowest rendition, if any, must have time for a retry.
+func (s *Scheduler) isPreemptible(c claim, a *attempt) bool {
+	g := a.segment
+	return g != nil && a.phase != uploading && a.endsAt > s.now+s.tuning.DeadlineMargin && computeTier(g.isProtected, a.Renditions.GetLast()) > c.tier &&
+		c.tier < computeTier(false, 1) && (!a.Renditions.Contains(0) || g.deadline-s.now > s.tuning.UrgentTime)
+}
+
+func (s *Scheduler) countPreemptibleThreads(request streamRequest, w *worker) (count int) {
+	for _, a := range w.attempts {
+		if s.isPreemptible(request.getClaim(), a) {
+			count += a.threads
+		}
+	}
+	return count
+}
+
+// compareShedOrder returns a negative number if the highest rendition of a is shed before that of b.
+func compareShedOrder(a, b *stream) int {
+	order := cmp.Compare(b.feed.getTier(b.reserved.GetLast()), a.feed.getTier(a.reserved.GetLast()))
+	if order == 0 && a.reserved != job.LowestRendition {
+		order = cmp.Compare(a.estimateResumeWork(), b.estimateResumeWork())
+	}
+	return cmp.Or(order, a.feed.Rank.Compare(b.feed.Rank))
+}
+
+// estimateResumeWork returns the work that the lowest rendition would repeat if the stream ended with the saved parts.
+func (st *stream) estimateResumeWork() float64 {
+	if f := st.feed; st.needed.Contains(0) && !f.IsComplete {
+		return f.estimatePreroll(len(f.Parts)) * f.decodeWork
+	}
+	return 0
+}
+
+// selectStreamVictims returns the first streams of a worker in the shed order that leave a claim the missing slots.
+// The slice is valid until the next call.
+func (s *Scheduler) selectStreamVictims(c claim, w *worker, missingSlots float64, isExempt func(*stream) bool) []*stream {
+	victims := s.victimBuffer[:0]
+	for _, st := range w.streams {
+		if !isExempt(st) && s.computePreemptibleLoad(c, st) > 0 {
+			victims = append(victims, st)
+		}
+	}
+	slices.SortStableFunc(victims, compareShedOrder)
+	count := 0
+	for ; count < len(victims) && missingSlots > 0; count++ {
+		missingSlots -= s.computePreemptibleLoad(c, victims[count])
+	}
+	s.victimBuffer = victims
+	return victims[:count]
+}
+
+func (s *Scheduler) selectPlanVictims(planned *streamPlan, missingSlots float64) []*stream {
+	return s.selectStreamVictims(planned.getClaim(), planned.worker, missingSlots, func(st *stream) bool { return st.precedes(planned.feed, planned.FirstIndex) })
+}
+
+// estimateVictimCost prefers few victims, of a high tier, whose successors start at a keyframe.
+func (s *Scheduler) estimateVictimCost(c claim, victims []*stream) (cost float64) {
+	for _, st := range victims {
+		cost += cutSeconds + 1/float64(1+st.feed.getTier(st.reserved.GetLast())-c.tier)
+		cost += preemptedPrerollCost * st.estimateResumeWork() / s.getSpeed(st.worker)
+	}
+	return cost
+}
+
+func (s *Scheduler) estimatePreemptionCost(planned *streamPlan, missingSlots float64) float64 {
+	cost := s.estimateVictimCost(planned.getClaim(), s.selectPlanVictims(planned, missingSlots))
+	for _, a := range planned.worker.attempts {
+		if s.isPreemptible(planned.getClaim(), a) {
+			cost += (cutSeconds + a.fraction) / float64(planned.worker.slots)
+		}
+	}
+	return cost
+}
+
+// preemptForStream makes room for a plan that may preempt.
+func (s *Scheduler) preemptForStream(planned *streamPlan) {
+	w, c := planned.worker, planned.getClaim()
+	getFreeSlots := func() float64 {
+		return float64(w.getUsableSlots()) - w.sumOtherLoads(planned.feed, planned.FirstIndex) - planned.load
+	}
+	for _, st := range s.selectPlanVictims(planned, -getFreeSlots()) {
+		s.preemptStream(st, c.selectKeptRenditions(st), len(st.feed.Parts))
+	}
+	for _, a := range slices.Backward(w.attempts) {
+		if s.isPreemptible(c, a) && float64(w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)) > getFreeSlots() {
+			s.counters.Preemptions++
+			s.cancelAttempt(a)
+		}
+	}
+}
+
+// preemptStream ends a stream at endIndex, and reserves its worker only for the kept renditions.
+func (s *Scheduler) preemptStream(st *stream, kept job.RenditionSet, endIndex int) {
+	s.counters.Preemptions++
+	st.reserved, st.isPreempted = kept, true
+	switch {
+	case st.needed == 0 && kept == 0, st.needed != 0 && endIndex <= st.nextIndex:
+		s.cancelStream(st)
+		return
+	case st.needed != 0 && endIndex < st.EndIndex:
+		s.shortenStream(st, endIndex)
+	}
+	s.updateWorkerLoad(st.worker)
+}
+
+// relieveWorker follows the delay of one of the worker's streams. Without it, all of them would miss their deadlines.
+func (s *Scheduler) relieveWorker(w *worker) {
+	load, slotCount := 0.0, float64(w.getUsableSlots())
+	for _, st := range w.streams {
+		load += st.steadyLoad
+	}
+	if load <= maxOverload*slotCount {
+		return
+	}
+	w.relievedAt = s.now
+	victims := slices.DeleteFunc(slices.Clone(w.streams), func(st *stream) bool { return st.reserved == 0 })
+	slices.SortStableFunc(victims, compareShedOrder)
+	for _, st := range victims[:len(victims)-1] {
+		if load > relievedLoad*slotCount {
+			load -= st.steadyLoad
+			s.preemptStream(st, 0, st.nextIndex+1)
+		}
+	}
+}
+
+// preemptStreamsForJobs frees one slot for each waiting segment whose lowest rendition, or any of a protected channel, is about to miss its deadline.
+func (s *Scheduler) preemptStreamsForJobs() {
+	previousLimit := s.preemptedUntil
+	s.preemptedUntil = s.now + s.tuning.UrgentTime + s.leaseDuration
+	if len(s.streams) == 0 || !s.tuning.Preemption {
+		return
+	}
+	for _, g := range s.queue[s.queue.findIndex(previousLimit):s.queue.findIndex(s.preemptedUntil)] {
+		if c := (claim{tier: computeTier(g.isProtected, g.pending.GetFirst())}); c.tier < computeTier(false, 1) && !g.isHandedOver {
+			s.freeBundleSlot(c)
+		}
+	}
+}
+
+func (s *Scheduler) freeBundleSlot(c claim) {
+	var best []*stream
+	var leastCost float64
+	for range min(maxExhaustiveCount, len(s.workers)) {
+		s.streamCursor = (s.streamCursor + 1) % len(s.workers)
+		w := s.workers[s.streamCursor]
+		// divideSlots rounds to the nearest slot.
+		missingSlots := w.streamLoad - float64(w.getUsableSlots()-w.getBundleSlots()) + minBundleShare
+		victims := s.selectStreamVictims(c, w, missingSlots, func(*stream) bool { return false })
+		for _, st := range victims {
+			missingSlots -= s.computePreemptibleLoad(c, st)
+		}
+		if cost := s.estimateVictimCost(c, victims); len(victims) > 0 && missingSlots <= 0 && s.acceptsStreams(w) && (best == nil || cost < leastCost) {
+			best, leastCost = slices.Clone(victims), cost
+		}
+	}
+	for _, st := range best {
+		f, kept := st.feed, c.selectKeptRenditions(st)
+		dropped := st.needed &^ kept
+		s.preemptStream(st, kept, len(f.Parts))
+		for rendition := range dropped.All() { // They would otherwise take the slot again before the job.
+			f.settled[rendition] |= job.NewPartMask(len(f.Parts), media.MaxPartCount)
+		}
+		s.updateFeed(f)
+	}
+}
