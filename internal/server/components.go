@@ -22,7 +22,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
-	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/usage"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
@@ -145,11 +144,7 @@ func (s *server) buildScheduling() (err error) {
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
 		GetEncoder: func() encoder.Settings { return s.getSettings().Encoder.GetSettings() },
 		GetEfforts: s.getEfforts, HasClusterStatus: func() bool { return s.controller.HasStatus() },
-		IsProtected: func(id channel.ID) bool {
-			settings, _ := s.registry.GetChannel(id)
-			return settings.Protected
-		},
-		GetBottleneck: s.getBottleneck, HasLongQueues: s.hasLongQueues, Logger: s.logger, Registerer: s.metrics,
+		GetSaturation: s.getSaturation, HasLongQueues: s.hasLongQueues, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -165,16 +160,6 @@ func (s *server) buildScheduling() (err error) {
 // successors. More would cost etcd a transaction each in every commit (journal/shard-splits.md).
 const minShardsPerServer = 4
 
-func (s *server) getBottleneck() shedding.Bottleneck {
-	switch resource, isSaturated := s.admission.FindBottleneck(); {
-	case !isSaturated:
-		return ""
-	case resource == admission.CPUQueue:
-		return shedding.BottleneckCPU
-	}
-	return shedding.BottleneckWrites
-}
-
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
 		ShardCount: s.config.ShardCount, MinShardsPerServer: minShardsPerServer, EmitsEvents: s.hasWebhook,
@@ -184,7 +169,7 @@ func (s *server) buildShards() (err error) {
 			ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
 		},
 		Store: s.metadata, Membership: s.membership, Registry: s.registry, GetLadder: s.registry.GetLadder, Dispatcher: s.dispatcher, Admission: s.admission,
-		IsDeletedDuringBan: s.registry.IsDeletedDuringBan, OnRecord: s.outcomes.AddRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
+		IsDeletedDuringBan: s.registry.IsDeletedDuringBan, IsOverloaded: s.isOverloaded, OnRecord: s.observeRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

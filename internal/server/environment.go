@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/atomicfile"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/wakeup"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -32,6 +33,8 @@ type Environment struct {
 	ReloadSignals  <-chan os.Signal // Optional; receives SIGHUP.
 	ReadWallClock  func() time.Time // Optional; replaces time.Now in package wallclock.
 	Reloader       *Reloader        // Optional.
+	// WaitForIdleProcessor is optional. Without it, no request waits for a core.
+	WaitForIdleProcessor func()
 }
 
 // Metadata is the part of *etcd.Store that a server uses.
@@ -61,12 +64,16 @@ func openEnvironment() (Environment, error) {
 	if err != nil {
 		return Environment{}, err
 	}
+	idleWaiter, err := wakeup.NewIdleWaiter()
+	if err != nil {
+		return Environment{}, err
+	}
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	return Environment{
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
 		ReadFile: os.ReadFile, ReplaceFile: atomicfile.Replace, BootID: host.ReadBootID(), ReloadSignals: reloadSignals,
-		CountSentBytes: socket.CountSentBytes,
+		CountSentBytes: socket.CountSentBytes, WaitForIdleProcessor: idleWaiter.WaitForIdleProcessor,
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {

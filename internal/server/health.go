@@ -42,7 +42,6 @@ func (s *server) newReportHandler() func(health.Report) {
 		if view, _ := s.membership.GetView(); view.HasQuorum && s.isStarted.Load() {
 			if len(report.Accusations[view.Self]) > 0 && s.admission.IsLoaded() {
 				burstEndsAt = monotonic.Now() + timing.Failover
-				s.pacer.ActivateGate()
 			}
 			report.IsIsolated = report.IsIsolated && monotonic.Now() >= burstEndsAt && !s.admission.LacksCPUHeadroom()
 		}

@@ -43,12 +43,13 @@ func (s *server) buildIngest() (err error) {
 	return err
 }
 
+// waitForCore ignores the request's context, because a complete upload is saved even if its client has left.
 func (s *server) waitForCore(isStart bool) {
+	class := admission.ClassSource
 	if isStart {
-		s.pacer.WaitForCore(admission.ClassStart)
-	} else {
-		s.pacer.WaitForCore(admission.ClassSource)
+		class = admission.ClassStart
 	}
+	_ = s.pacer.WaitForCore(s.lifetime, class) // These classes have no timeout.
 }
 
 // admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.

@@ -12,12 +12,15 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
 // Estimates for a server that has not measured its channels yet. They are on the low side, because a
@@ -71,9 +74,10 @@ func (s *server) buildAdmission() (err error) {
 	c.connections = min(limits.Connections, int(c.heapBytes/heapPerConnection))
 	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(c.connections/2))))
 	s.pacer, s.steering = admission.NewPacer(s.environment.Machine.GetCores()), admission.NewSteering()
+	s.pacer.SetIdleWaiter(s.environment.WaitForIdleProcessor)
 	if s.tls.public != nil { // The hook runs before the key exchange and the signature. Peers are never delayed.
 		s.tls.public.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, s.pacer.WaitForHandshake(hello.Context(), slices.Contains(hello.SupportedProtos, workerproto.ALPNMarker))
+			return nil, s.pacer.WaitForCore(hello.Context(), classifyHandshake(hello))
 		}
 	}
 	s.admission, err = admission.NewController(admission.Options{
@@ -88,6 +92,13 @@ func (s *server) buildAdmission() (err error) {
 		},
 	})
 	return err
+}
+
+func classifyHandshake(hello *tls.ClientHelloInfo) admission.Class {
+	if slices.Contains(hello.SupportedProtos, workerproto.ALPNMarker) {
+		return admission.ClassWorkerHandshake
+	}
+	return admission.ClassHandshake
 }
 
 // divideMemory splits the server's memory between the store's buffers and the Go heap.
@@ -145,8 +156,7 @@ func (s *server) measureLoad(ctx context.Context) {
 		elapsed := now - previousTime
 		load := s.environment.Machine.Measure(elapsed)
 		channels := s.shards.ListLiveChannels()
-		s.pacer.ReserveCacheRate(channels)
-		viewerCPU := s.pacer.AddSample(elapsed, load.BusyShare) / s.environment.Machine.GetCores()
+		viewerCPU := s.pacer.AddSample(elapsed, channels) / s.environment.Machine.GetCores()
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(load.OwnCores, readLiveHeap(), writeRate)
 		// Repair is no rate that lasts for a retention.
@@ -158,19 +168,47 @@ func (s *server) measureLoad(ctx context.Context) {
 		}
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.capacity.bufferBytes)
 		usage[admission.WriteLatency] = admission.ComputeLatencyShare(computeWriteLatency(previous, storage))
-		usage[admission.CPUQueue] = admission.ComputeLatencyShare(s.pacer.TakeCoreWait())
+		usage[admission.CPUQueue] = admission.ComputeLatencyShare(s.pacer.GetCoreWait())
 		if s.controller.IsClusterSaturated() {
 			usage[admission.Bandwidth] = 1
 		}
 		view, _ := s.membership.GetView()
 		s.admission.AddSample(now, admission.Sample{
-			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: channels,
+			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: channels, SourceCount: int(s.sourceCount.Swap(0)),
 			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
 		})
 		s.updateCPUShortage(view)
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}
+}
+
+func (s *server) observeRecord(record *timeline.Record, confirmedAt time.Duration) {
+	if record.Kind == timeline.KindSource {
+		s.sourceCount.Add(1)
+	}
+	s.outcomes.AddRecord(record, confirmedAt)
+}
+
+func (s *server) getSaturation() shedding.Saturation {
+	saturation := shedding.Saturation{CPUShare: s.admission.GetPressure().CPUShare}
+	if resource, isSaturated := s.admission.FindBottleneck(); isSaturated {
+		saturation.Bottleneck, saturation.Delay = shedding.BottleneckWrites, s.admission.GetDelay()
+		if resource == admission.CPUQueue {
+			saturation.Bottleneck = shedding.BottleneckCPU
+		}
+	}
+	return saturation
+}
+
+func (s *server) isSaturated() bool {
+	_, isSaturated := s.admission.FindBottleneck()
+	return isSaturated
+}
+
+// isOverloaded reports whether the server is so far behind that it cannot wait for the running jobs to end.
+func (s *server) isOverloaded() bool {
+	return s.isSaturated() && s.admission.GetDelay() > writelatency.Overloaded
 }
 
 func computeWriteLatency(before, after replica.Status) time.Duration {

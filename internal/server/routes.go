@@ -60,16 +60,20 @@ func (s *server) newPublicHandler() http.Handler {
 	return origin.ExtractToken(mux)
 }
 
-// workerRouter makes the requests of its routes wait for a core.
-type workerRouter struct {
+// pacedRouter makes the requests of its routes wait for a core.
+type pacedRouter struct {
 	httpapi.Router
-	pacer *admission.Pacer
+	pacer    *admission.Pacer
+	classify func(*http.Request) admission.Class
 }
 
-func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
-	w.Router.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-		w.pacer.WaitForCore(classifyWorkerRequest(request))
-		handler(response, request)
+func (p pacedRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	p.Router.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if err := p.pacer.WaitForCore(r.Context(), p.classify(r)); err != nil {
+			httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+		} else {
+			handler(w, r)
+		}
 	})
 }
 
@@ -91,7 +95,8 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.registerPlaybackRoutes(playbackRouter{router, s})
 	s.ingest.RegisterRoutes(publisherRouter{cutOffRouter{router, s}, s.steering})
-	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
+	s.dispatcher.RegisterRoutes(pacedRouter{router, s.pacer, classifyWorkerRequest})
+	router = pacedRouter{router, s.pacer, func(*http.Request) admission.Class { return admission.ClassAdmin }}
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
 	router.HandleFunc("OPTIONS /v1/channels/{channel}/health", admin.ServeHealthPreflight)

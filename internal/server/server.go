@@ -85,6 +85,7 @@ type server struct {
 	webhooks   *webhook.Sender // Nil without a webhook secret.
 
 	isStarted    atomic.Bool
+	sourceCount  atomic.Int64  // Saved by the owned shards since the last sample of the load.
 	lacksCPUTime atomic.Bool   // See updateCPUShortage.
 	startEnded   chan struct{} // Closed when start returns.
 	wasReady     atomic.Bool

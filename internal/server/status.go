@@ -44,7 +44,7 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
 		IsWitness:  s.config.MetadataOnly && s.registry.IsLoaded(),
-		Bottleneck: string(s.getBottleneck()), Certificates: s.tls.listExpiringCertificates(), Settings: s.getSettings().DescribeClusterWideSettings(s.secrets),
+		Bottleneck: string(s.getSaturation().Bottleneck), Certificates: s.tls.listExpiringCertificates(), Settings: s.getSettings().DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		Archive:         s.archive.GetStatus(),

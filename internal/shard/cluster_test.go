@@ -178,6 +178,8 @@ func (c *testCluster) SelectJobs(channel.Channel, media.Ladder, media.SegmentInf
 	return job.Selection{Count: 3}
 }
 
+func (c *testCluster) CountSelectedJobs(channel.Channel, media.Ladder) int { return 2 }
+
 func (c *testCluster) AddJob(newJob job.Job) {
 	if c.onJob != nil {
 		go c.onJob(newJob)

@@ -38,6 +38,11 @@ func (m *Manager) runCommits(ctx context.Context) {
 				s.closeEntriesEarly(sentAt, leadTime, recent.computeAppendLeadTime(leadTime))
 			}
 		}
+		if m.options.IsOverloaded != nil && m.options.IsOverloaded() {
+			for _, s := range m.listShards() {
+				m.abandonShedJobs(s, sentAt)
+			}
+		}
 		var proposals []*proposal
 		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
 		for _, s := range m.listShards() {

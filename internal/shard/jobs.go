@@ -63,6 +63,23 @@ func (s *shard) closeJob(dispatcher Dispatcher, id job.ID, now time.Duration) {
 	})
 }
 
+// abandonShedJobs closes the open jobs that the cut line would no longer select. The line itself affects only new segments, and
+// those jobs would take the link from the sources for seconds, or hold their workers' connections in a queue until their deadline.
+func (m *Manager) abandonShedJobs(s *shard, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := range s.openJobs {
+		if id.Rendition == 0 {
+			continue
+		}
+		log := s.channels[id.Channel].log
+		if settings, isKnown := m.options.Registry.GetChannel(id.Channel); isKnown &&
+			id.Rendition >= m.options.Dispatcher.CountSelectedJobs(settings, log.GetLadder()) && log.AbandonJob(id, now) {
+			s.closeJob(m.options.Dispatcher, id, now)
+		}
+	}
+}
+
 // closeChannelJobs ends the dispatched and waiting jobs of a channel.
 func (s *shard) closeChannelJobs(dispatcher Dispatcher, id channel.ID) {
 	for jobID := range s.openJobs {

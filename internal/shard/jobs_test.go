@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,24 @@ func TestBurstOfOneChannelIsDispatchedAFewJobsAtATime(t *testing.T) {
 	addJob(1, 15, 2*deadline)
 	s.closeJob(recorder, job.ID{Channel: 1, Sequence: 1}, deadline-time.Second)
 	require.Equal(t, []int64{0, 1, 2, 4, 15}, recorder.sequences[1], "jobs near their deadline are dropped")
+}
+
+// The cut line of testCluster leaves two of the three selected renditions.
+func TestOverloadedOwnerListsTheJobsBeyondTheLineAsGapsWhenTheyAreDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil, func(o *Options) { o.IsOverloaded = func() bool { return true } })
+		owner := c.getServer(c.findOwner())
+		_, err := owner.AppendSource(t.Context(), c.newSource(1, 0))
+		require.NoError(t, err)
+		savedAt := time.Now()
+		time.Sleep(time.Second)
+		require.ErrorIs(t, owner.CheckJob(job.ID{Channel: 1, Rendition: 2}), job.ErrClosed)
+		for rendition := range 2 {
+			require.NoError(t, owner.AcceptResult(t.Context(), job.Result{ID: job.ID{Channel: 1, Rendition: rendition}, Object: c.newRef(1, 0)}))
+		}
+		text, err := owner.readPlaylist(t.Context(), Query{Channel: 1, Rendition: 2}, 0)
+		require.NoError(t, err)
+		require.Contains(t, text, "deadline")
+		require.Less(t, time.Since(savedAt), 4*time.Second)
+	})
 }

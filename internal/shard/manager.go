@@ -46,6 +46,7 @@ var ErrNotOwner = errors.New("server does not own the channel's shard")
 // Dispatcher runs the jobs of the owned shards. Its methods must not block or call the Manager.
 type Dispatcher interface {
 	SelectJobs(settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection
+	CountSelectedJobs(settings channel.Channel, ladder media.Ladder) int
 	AddJob(newJob job.Job)
 	CloseJob(id job.ID)
 	// FeedSegment follows each save of a segment whose renditions have parts, and a takeover. Results go to Manager.AcceptPartResults.
@@ -91,6 +92,8 @@ type Options struct {
 	Registry   Registry
 	Dispatcher Dispatcher
 	Admission  *admission.Controller // If nil, every broadcast is admitted.
+	// IsOverloaded, if set, reports whether the open jobs beyond the cut line must be given up.
+	IsOverloaded func() bool
 	// GetLadder returns a named ladder from the registry's mirror, or nil. It is called only for a channel that names one.
 	GetLadder func(name string) *media.NamedLadder
 	// IsDeletedDuringBan, if set, reads the registry's mirror.

@@ -145,6 +145,15 @@ func (c *Channel) AcceptResult(result job.Result, now time.Duration) error {
 	return nil
 }
 
+// AbandonJob turns an open job into a gap, which is listed as soon as its segment is due. It reports whether the job was open.
+func (c *Channel) AbandonJob(id job.ID, now time.Duration) bool {
+	e, err := c.findOpenEntry(id, now)
+	if err == nil {
+		e.gap, e.state, c.wakeAt = GapDeadline, decided, 0
+	}
+	return err == nil
+}
+
 // RejectInput turns a job that no encoder can process into a gap.
 func (c *Channel) RejectInput(id job.ID, now time.Duration) error {
 	e, err := c.findOpenEntry(id, now)

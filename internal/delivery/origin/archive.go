@@ -44,6 +44,11 @@ func NewNotFoundError(message string) error { return fmt.Errorf("%w: %s", errNot
 // SetArchive must precede the first request. The archive reads through the origin, so it is built later.
 func (o *Origin) SetArchive(archive Archive) { o.archive = archive }
 
+// isArchiveRequest reports whether r is for a file of a recording or a clip.
+func isArchiveRequest(r *http.Request) bool {
+	return strings.HasPrefix(r.PathValue("recording"), hls.RecordingPrefix) || strings.HasPrefix(r.PathValue("rendition"), hls.RecordingPrefix)
+}
+
 func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
 	path := strings.TrimPrefix(r.URL.Path, "/hls/"+target.Name+"/")
 	if o.archive == nil || path != hls.RewindFileName && !strings.HasPrefix(path, hls.RecordingPrefix) {

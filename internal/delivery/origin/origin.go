@@ -55,6 +55,8 @@ type Objects interface {
 // Pacer delays requests while the server lacks CPU time.
 type Pacer interface {
 	Wait(ctx context.Context, responseSize int) error
+	WaitAfterReload(ctx context.Context) error
+	WaitForArchive(ctx context.Context) error
 	WaitWhileOffline(ctx context.Context, isLive func() bool) error
 }
 
@@ -180,6 +182,8 @@ func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, serve
 		err = fmt.Errorf("server has its limit of %d viewer connections", o.options.MaxConnections)
 	case requestCount > int64(o.options.MaxRequests):
 		err = fmt.Errorf("server has its limit of %d viewer requests in progress", o.options.MaxRequests)
+	case isArchiveRequest(r):
+		err = o.options.Pacer.WaitForArchive(r.Context())
 	default:
 		err = o.options.Pacer.Wait(r.Context(), 0)
 	}

@@ -89,6 +89,9 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 		}
 	}
 	text, err = o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
+	if err == nil {
+		err = o.options.Pacer.WaitAfterReload(r.Context())
+	}
 	// The channel may have been banned or deleted during the wait, which may also be why that failed.
 	if _, lookupErr := o.findChannel(r); err == nil || errors.Is(lookupErr, channel.ErrGone) {
 		err = lookupErr

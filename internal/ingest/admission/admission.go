@@ -61,6 +61,8 @@ type Sample struct {
 	Layout     Layout
 	// IsOutOfService is set while this server has no quorum or is slow, and so does not do its channels' work.
 	IsOutOfService bool
+	// SourceCount is the number of source segments that the owned shards have saved.
+	SourceCount int
 }
 
 // Controller admits the channels of the shards that this server owns. A channel counts from its
@@ -75,6 +77,7 @@ type Controller struct {
 	liveEstimate, totalEstimate Usage
 	liveCount                   int
 	layout                      Layout
+	sourceCounts                [2 * windowLength]int // Of the samples, newest last.
 }
 
 // reservation is an admitted channel that is not live yet.
@@ -105,6 +108,8 @@ func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	for _, r := range c.reservations {
 		c.totalEstimate.add(r.estimate, 1)
 	}
+	copy(c.sourceCounts[:], c.sourceCounts[1:])
+	c.sourceCounts[len(c.sourceCounts)-1] = sample.SourceCount
 	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU, sample.ForeignCPU, sample.IsOutOfService})
 }
 

@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,66 +146,6 @@ func TestOnlyAStandingQueueIsOverload(t *testing.T) {
 	require.ErrorIs(t, m.Admit(m.now, Request{Channel: 1}), channel.ErrOverloaded)
 	m.advance(SampleInterval, Usage{})
 	require.NoError(t, m.Admit(m.now, Request{Channel: 1}))
-}
-
-func TestPacerLeavesIdleTimeAndTheGuaranteedShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer(1)
-		// serveViewers returns the share of the core that insatiable viewers end up with.
-		serveViewers := func(otherShare float64) (share float64) {
-			for range 40 {
-				share = 0
-				for end := time.Now().Add(SampleInterval); time.Now().Before(end) && (p.IsActive() || share+otherShare < 1); {
-					require.NoError(t, p.Wait(t.Context(), 9*bytesPerToken))
-					share += 10 * tokenTime.Seconds() / SampleInterval.Seconds()
-				}
-				p.AddSample(SampleInterval, min(1, share+otherShare))
-			}
-			return share
-		}
-		require.InDelta(t, targetShare-0.3, serveViewers(0.3), 0.02)
-		require.InDelta(t, guaranteedShare, serveViewers(0.9), 0.02)
-		time.Sleep(time.Second)
-		require.Zero(t, p.AddSample(time.Second, 0.9))
-		require.False(t, p.IsActive())
-		for range 2500 { // Half of the core for a second.
-			require.NoError(t, p.Wait(t.Context(), 0))
-		}
-		require.InDelta(t, 0.5-guaranteedShare, p.AddSample(time.Second, 0.9), 1e-9)
-	})
-}
-
-func TestSaturatedServerPacesHandshakesWithoutAQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const floorRate, burstCount = 200, maxBurst / handshakeTokens
-		p := NewPacer(1)
-		startHandshakes := func(count int) (completedCount int64) {
-			var completed atomic.Int64
-			var group sync.WaitGroup
-			for range count {
-				group.Go(func() {
-					if p.WaitForHandshake(t.Context(), false) == nil {
-						completed.Add(1)
-					}
-				})
-			}
-			group.Wait()
-			return completed.Load()
-		}
-		require.EqualValues(t, 1000, startHandshakes(1000))
-		p.AddSample(time.Second, 0.9)
-		require.EqualValues(t, floorRate+1, startHandshakes(floorRate+1))
-		p.AddSample(time.Second, 1)
-
-		start := time.Now()
-		require.InDelta(t, burstCount+floorRate, startHandshakes(5000), 1)
-		require.Equal(t, time.Second, time.Since(start))
-		require.NoError(t, p.Wait(t.Context(), 0))
-		require.False(t, p.IsActive())
-		// The refused handshakes have left no debt.
-		require.EqualValues(t, 1, startHandshakes(1))
-		require.LessOrEqual(t, time.Since(start), 1200*time.Millisecond)
-	})
 }
 
 func TestSheddingForSaturationRefusesBroadcastsAlthoughQueuesAreEmpty(t *testing.T) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ func ComputeLatencyShare(latency time.Duration) float64 {
 
 // minCPUQueueShare of the write latency is the wait for a core from which the CPU is the bottleneck.
 const minCPUQueueShare = 1.0 / 16
+
+// maxAlignedShare of the sources, or less, falls into the idle half of the period of aligned channels.
+const maxAlignedShare = 0.1
 
 // minStarvedShare of the cores must go to others before a CPU queue counts as the machine's fault.
 const minStarvedShare = 1.0 / 3
@@ -37,20 +41,10 @@ func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
 	return c.IsCongested() || areAllServersEligible && c.hasLatencyAbove(writelatency.Queued, writelatency.CongestionDuration)
 }
 
-// FindBottleneck reports whether the writes wait so long that renditions endanger the sources. The resource is
+// FindBottleneck reports whether requests and writes wait so long that renditions endanger the sources. The resource is
 // CPUQueue or WriteLatency. A write's own steps also wait for a core, so a standing CPU queue explains its latency.
 func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
-	// A burst passes only if there is CPU time to work it off. The survivors of a failure have little, and their clients'
-	// retries would use that up within SaturationDuration. Sources pass the other queues, so their wait stays short for longer.
-	isCPUFull := c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool {
-		return m.computeCPUShare() > saturatedShare && m.usage[WriteLatency]+m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued/2)
-	})
-	// The prediction takes 12 s to notice that others use the cores.
-	hasCPUQueue := c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool { return m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued) })
-	if c.hasUnusedWeight() && (hasCPUQueue || isCPUFull && c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom) {
-		return CPUQueue, true
-	}
-	if !c.IsCongested() || !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) && c.GetPressure().PredictedCPUShare <= maxCPUShareWithRoom {
+	if !c.IsCongested() || c.hasAlignedSources() && !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) {
 		return 0, false
 	}
 	if c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool { return m.usage[CPUQueue] > minCPUQueueShare*m.usage[WriteLatency] }) {
@@ -59,17 +53,38 @@ func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
 	return WriteLatency, true
 }
 
-// hasUnusedWeight reports whether this server carries part of another's share, or is taking it over.
-func (c *Controller) hasUnusedWeight() bool {
+// GetDelay returns how long the live channels' work waits for a core, a disk and a link. A single sample may be an outlier, so it is the lower of two.
+func (c *Controller) GetDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.layout.UnusedWeight > 0
+	samples := c.model.listSamples(2 * SampleInterval)
+	return min(samples[0].computeDelay(), samples[1].computeDelay())
+}
+
+func (m *measurement) computeDelay() time.Duration {
+	return time.Duration((m.usage[WriteLatency] + m.usage[CPUQueue]) * float64(writelatency.Limit))
+}
+
+// hasAlignedSources reports whether the same half of the last two segment periods had hardly a source. A queue may then be the
+// burst of the other half, which the server works off meanwhile. Otherwise nothing ends a queue but less work.
+func (c *Controller) hasAlignedSources() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	totalCount, minCount := 0, math.MaxInt
+	for start := range windowLength {
+		count := 0
+		for index, sampleCount := range c.sourceCounts {
+			if (index+start)%windowLength < windowLength/2 {
+				count += sampleCount
+			}
+		}
+		totalCount, minCount = totalCount+c.sourceCounts[start]+c.sourceCounts[start+windowLength], min(minCount, count)
+	}
+	return float64(minCount) <= maxAlignedShare*float64(totalCount)
 }
 
 func (c *Controller) hasLatencyAbove(threshold, duration time.Duration) bool {
-	return c.holdsForDuration(duration, func(m measurement) bool {
-		return m.usage[WriteLatency]+m.usage[CPUQueue] > ComputeLatencyShare(threshold)
-	})
+	return c.holdsForDuration(duration, func(m measurement) bool { return m.computeDelay() > threshold })
 }
 
 // holdsForDuration reports whether every sample of the last duration, which must fit in the window, meets the condition.

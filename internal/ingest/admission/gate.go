@@ -1,100 +1,109 @@
 package admission
 
 import (
-	"math"
-	"runtime"
-	"sync/atomic"
+	"context"
+	"errors"
+	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 )
 
-// Class is a kind of clients' work that has its own queue for the cores.
-type Class int
+// roundTime is the estimated CPU time of the requests that start each time a processor runs out of work.
+const roundTime = 2 * time.Millisecond
 
-// The classes. See classRates for their rates.
-const (
-	ClassSource Class = iota
-	// ClassWorker is a worker's transfer for the lowest rendition.
-	ClassWorker
-	// ClassSheddable is any other transfer of a worker.
-	ClassSheddable
-	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
-	ClassStart
-	// ClassJoin is the start of a worker's session. One that times out loses its connection, whose handshake cost far more.
-	ClassJoin
-	classViewer
-	classHandshake
-	classWorkerHandshake
-	classCount
-)
+// coresPerRound is the number of cores beyond which the rounds grow, so that one goroutine can start enough of them.
+const coresPerRound = 4
 
-// classRate lets slotCount requests per core wait at the head of a class's queue, each for roundCount rounds of the Go
-// scheduler. A round costs nothing if no other goroutine is runnable.
-type classRate struct{ slotCount, roundCount int }
+var errNoCPUTime = errors.New("server has no CPU time for this request")
 
-// classRates follow the requests that one segment needs, so that the queues of what can be shed or refused grow first, and that
-// of the sources last. A survivor's own workers have their connections already. More slots lengthen the run queue (journal/survivor-retries.md).
-var classRates = [classCount]classRate{
-	ClassSource:          {slotCount: 4, roundCount: 1},
-	ClassWorker:          {slotCount: 2, roundCount: 1},
-	ClassSheddable:       {slotCount: 1, roundCount: 12},
-	ClassStart:           {slotCount: 1, roundCount: 12},
-	ClassJoin:            {slotCount: 1, roundCount: 1},
-	classViewer:          {slotCount: 4, roundCount: 1},
-	classHandshake:       {slotCount: 1, roundCount: 1},
-	classWorkerHandshake: {slotCount: 1, roundCount: 8},
-}
-
-// gate keeps the backlog of a busy server out of the Go scheduler's run queue. There, each step of a
-// heartbeat, a probe or a commit would wait behind all of it, and the server would lose its quorum.
+// gate keeps the backlog of a busy server out of the Go scheduler's run queue, which has no priorities. There, each step of
+// a heartbeat, a probe or a commit would wait behind all of it. Those never pass the gate, and so wait for one round at most.
+// It needs no measurement of the load: a server with idle cores starts the next round at once.
 type gate struct {
-	semaphores [classCount]chan struct{}
-	// activeUntil is a monotonic instant. A server with idle cores saves the cost of yielding.
-	activeUntil atomic.Int64
-	// The waits of sources and workers since the last sample.
-	waitTime, waitCount atomic.Int64
+	waitForIdleProcessor func() // If it is nil, nothing waits.
+	roundTime            time.Duration
+
+	mutex sync.Mutex
+	queue priority.Queue[*waiter]
+	// budget is what remains of the current round. It is positive only while the queue is empty.
+	budget      time.Duration
+	isReleasing bool
 }
 
-func (g *gate) setCores(cores float64) {
-	for class := range g.semaphores {
-		g.semaphores[class] = make(chan struct{}, int(math.Ceil(cores))*classRates[class].slotCount)
+type waiter struct {
+	cost       time.Duration
+	isReleased chan struct{}
+}
+
+// waitForTurn returns when work with the estimated CPU time cost may start. A timeout of 0 means none.
+func (g *gate) waitForTurn(ctx context.Context, level priority.Level, cost, timeout time.Duration) (err error) {
+	if g.waitForIdleProcessor == nil {
+		return nil
 	}
-}
+	g.mutex.Lock()
+	if g.budget > 0 {
+		g.budget -= cost
+		g.mutex.Unlock()
+		return nil
+	}
+	item := g.queue.Push(level, &waiter{cost, make(chan struct{})})
+	if !g.isReleasing {
+		g.isReleasing = true
+		go g.releaseWaiters()
+	}
+	g.mutex.Unlock()
 
-// ActivateGate makes WaitForCore take effect for timing.Session.
-func (p *Pacer) ActivateGate() {
-	p.gate.activeUntil.Store(int64(monotonic.Now() + timing.Session))
-}
-
-// WaitForCore returns when a request may start. It must yield to the runnable goroutines first, and
-// few requests per class and core do so at a time. So the longer the run queue is, the fewer start.
-func (p *Pacer) WaitForCore(class Class) { p.gate.waitForCore(class, nil) }
-
-// waitForCore returns false if timeout fires before the request is at the head of its queue.
-func (g *gate) waitForCore(class Class, timeout <-chan time.Time) bool {
-	startedAt := monotonic.Now()
-	if int64(startedAt) >= g.activeUntil.Load() {
-		return true
+	var expired <-chan time.Time
+	if timeout > 0 {
+		expired = time.After(timeout)
 	}
 	select {
-	case g.semaphores[class] <- struct{}{}:
-	case <-timeout:
-		return false
+	case <-item.Value.isReleased:
+		return nil
+	case <-expired:
+		err = errNoCPUTime
+	case <-ctx.Done():
+		err = context.Cause(ctx)
 	}
-	for range classRates[class].roundCount {
-		runtime.Gosched()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.queue.Remove(item) {
+		return nil
 	}
-	<-g.semaphores[class]
-	if class <= ClassSheddable {
-		g.waitTime.Add(int64(monotonic.Now() - startedAt))
-		g.waitCount.Add(1)
-	}
-	return true
+	return err
 }
 
-// TakeCoreWait returns the mean wait of the sources and workers since the previous call.
-func (p *Pacer) TakeCoreWait() time.Duration {
-	return time.Duration(p.gate.waitTime.Swap(0) / max(1, p.gate.waitCount.Swap(0)))
+// addCost charges work that has already started.
+func (g *gate) addCost(cost time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.budget = max(g.budget-cost, -g.roundTime)
+}
+
+// releaseWaiters runs rounds until the queue is empty.
+func (g *gate) releaseWaiters() {
+	for isReleasing := true; isReleasing; {
+		g.waitForIdleProcessor()
+		g.mutex.Lock()
+		g.budget += g.roundTime
+		for item := g.queue.Peek(); item != nil && g.budget > 0; item = g.queue.Peek() {
+			g.queue.Remove(item)
+			g.budget -= item.Value.cost
+			close(item.Value.isReleased)
+		}
+		isReleasing = g.queue.Peek() != nil
+		g.isReleasing = isReleasing
+		g.mutex.Unlock()
+	}
+}
+
+// getLongestWait returns for how long the oldest waiter of the levels has waited.
+func (g *gate) getLongestWait(levels ...priority.Level) (wait time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, level := range levels {
+		wait = max(wait, g.queue.GetWait(level))
+	}
+	return wait
 }

@@ -9,159 +9,119 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
 const (
-	// A token stands for tokenTime of CPU, which is also about the cost of sending bytesPerToken.
-	tokenTime     = 40 * time.Microsecond
-	bytesPerToken = 64 << 10
-	// requestTokens is the cost of a request that shares its forwarding and its read of etcd with no other.
-	requestTokens = 5
-	// handshakeTokens is the cost of a new connection with TLS.
-	handshakeTokens = 25
-	maxBurst        = 256 * requestTokens
 	// cacheRequestCount is a playlist and an object for the source and for each of four renditions, per segment or part.
 	cacheRequestCount, partsPerSegment = 10, 8
-	// guaranteedShare of the cores is never denied to viewers, and as much again to each kind of handshake.
-	guaranteedShare = 0.2
-	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
-	saturatedShare, targetShare = 0.92, 0.85
-	maxGrowthFactor             = 1.25
-	// workerHandshakeTimeout, for the rate and again for a core, ends before the worker gives up. A refused worker dials again at once.
-	workerHandshakeTimeout = timing.Failover
+	// cacheRateFactor leaves a cache room for its retries, and for servers that get more than their share of its requests.
+	cacheRateFactor = 1.5
+	// sheddableSlack is a wait that costs a job nothing, even if both its input and its result have it.
+	sheddableSlack = 500 * time.Millisecond
 )
 
-var errHandshakeRate = errors.New("server is saturated, and has its limit of TLS handshakes")
-
-// Pacer delays viewers' requests and new connections while the machine is saturated. Goroutines have no
-// priorities, so ingest and etcd are on time only if there is idle CPU time. A quick refusal would not
-// free any, because the client asks again at once.
+// Pacer orders the clients' requests while the cores are busy, and bounds the viewers' bytes while the link is full.
+// A quick refusal would free neither, because the client asks again at once.
 type Pacer struct {
-	viewers, handshakes, workerHandshakes cpuPacer
-	offlineLimiter                        *rate.Limiter
-	link                                  linkPacer
-	gate                                  gate
+	cores float64
+	gate  gate
+	// shares has the guaranteed CPU time of the classes with one, in microseconds. Its burst is that of a whole segment.
+	shares         [classCount]*rate.Limiter
+	viewerTime     atomic.Int64 // The viewers' estimated CPU time since the last sample.
+	offlineLimiter *rate.Limiter
+	link           linkPacer
 }
 
-// NewPacer returns a pacer for a machine with the given number of cores.
+// NewPacer returns a pacer for a machine with the given number of cores. Its requests wait for a core only after SetIdleWaiter.
 func NewPacer(cores float64) *Pacer {
-	minRate := guaranteedShare * cores / tokenTime.Seconds()
-	p := &Pacer{
-		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate}, workerHandshakes: cpuPacer{minRate: minRate},
-		offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)},
+	p := &Pacer{cores: cores, offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)}}
+	p.gate.roundTime = time.Duration(max(1, cores/coresPerRound) * float64(roundTime))
+	for class, policy := range classPolicies {
+		if policy.share > 0 {
+			p.shares[class] = rate.NewLimiter(convertToRate(policy.share * cores))
+		}
 	}
-	p.gate.setCores(cores)
 	return p
 }
 
-// ReserveCacheRate guarantees viewers the requests of a cache that reads everything of channels once, if that exceeds
-// guaranteedShare. Renditions are then shed before playlists wait. It belongs to the caller of AddSample.
-func (p *Pacer) ReserveCacheRate(channels []LiveChannel) {
-	tokens := 0
-	for _, live := range channels {
-		requestCount := cacheRequestCount
-		if live.HasLowLatency {
-			requestCount *= 1 + partsPerSegment
-		}
-		tokens += requestCount*(requestTokens+1) + 2*live.SegmentSize/bytesPerToken // The ladder is about as large as the source.
-	}
-	p.viewers.minRate = max(p.handshakes.minRate, float64(tokens)/media.TargetDuration.Seconds())
+func convertToRate(cores float64) (limit rate.Limit, burst int) {
+	return rate.Limit(cores * 1e6), int(cores * float64(media.TargetDuration.Microseconds()))
 }
 
-// Wait returns when a request may proceed: with size 0 at its start, and again to send size bytes.
+// SetIdleWaiter must precede the first request. waitForIdleProcessor returns when the goroutines that were runnable have run.
+func (p *Pacer) SetIdleWaiter(waitForIdleProcessor func()) {
+	p.gate.waitForIdleProcessor = waitForIdleProcessor
+}
+
+// WaitForCore returns when a request of class may start, or an error if ctx or the timeout of its class ends first.
+func (p *Pacer) WaitForCore(ctx context.Context, class Class) error {
+	policy := &classPolicies[class]
+	level := policy.level
+	if share := p.shares[class]; share != nil && !share.AllowN(time.Now(), int(policy.cost.Microseconds())) {
+		level = policy.surplusLevel
+	}
+	err := p.gate.waitForTurn(ctx, level, policy.cost, policy.timeout)
+	if policy.isPromoted && errors.Is(err, errNoCPUTime) {
+		return p.gate.waitForTurn(ctx, levelEssential, policy.cost, 0)
+	}
+	return err
+}
+
+// Wait returns when a viewer's request may proceed: with size 0 at its start, and again to send size bytes.
 func (p *Pacer) Wait(ctx context.Context, size int) error {
+	if size == 0 {
+		err := p.WaitForCore(ctx, classViewer)
+		if err == nil {
+			p.viewerTime.Add(int64(requestCost))
+		}
+		return err
+	}
 	if err := p.link.waitForBytes(ctx, size); err != nil {
 		return err
 	}
-	tokens := 1 + size/bytesPerToken
-	if size == 0 {
-		tokens = requestTokens
-	}
-	if limiter := p.viewers.limiter.Load(); limiter != nil {
-		if err := limiter.WaitN(ctx, min(tokens, maxBurst)); err != nil {
-			return err
-		}
-	}
-	p.viewers.tokenCount.Add(int64(tokens))
-	if size == 0 {
-		p.WaitForCore(classViewer)
-	}
+	cost := estimateResponseCost(size)
+	p.viewerTime.Add(int64(cost))
+	p.shares[classViewer].AllowN(time.Now(), int(cost.Microseconds()))
+	p.gate.addCost(cost)
 	return nil
 }
 
-// WaitForHandshake returns when a client's TLS handshake may proceed. A client whose request is late
-// opens another connection, so without this limit a short overload would sustain itself. Handshakes
-// time out: the head of a long queue would belong to clients that have given up. Workers have
-// their own rate and queue, so that the publishers of a failed server do not wait behind its workers.
-func (p *Pacer) WaitForHandshake(ctx context.Context, isWorker bool) error {
-	handshakes, class, timeout := &p.handshakes, classHandshake, timing.Failure
-	if isWorker {
-		handshakes, class, timeout = &p.workerHandshakes, classWorkerHandshake, workerHandshakeTimeout
-	}
-	err := waitUntil(ctx, timeout, errHandshakeRate, func() bool {
-		limiter := handshakes.limiter.Load()
-		return limiter == nil || limiter.AllowN(time.Now(), handshakeTokens)
-	})
-	if err != nil {
-		return err
-	}
-	handshakes.tokenCount.Add(handshakeTokens)
-	if !p.gate.waitForCore(class, time.After(timeout)) {
-		return errHandshakeRate
-	}
-	return nil
+func estimateResponseCost(size int) time.Duration {
+	return time.Duration(1+size/bytesPerResponseCost) * responseCost
 }
 
-// waitUntil polls isMet, and returns timeoutErr if it is still false after timeout.
-func waitUntil(ctx context.Context, timeout time.Duration, timeoutErr error, isMet func() bool) error {
-	for waitTime := time.Duration(0); !isMet(); waitTime += timing.Heartbeat {
-		if waitTime >= timeout {
-			return timeoutErr
-		}
-		if !monotonic.Sleep(ctx, timing.Heartbeat) {
-			return context.Cause(ctx)
-		}
-	}
-	return nil
+// WaitAfterReload returns when a blocking reload that has been woken may respond.
+func (p *Pacer) WaitAfterReload(ctx context.Context) error { return p.WaitForCore(ctx, classReload) }
+
+// WaitForArchive replaces Wait at the start of a request for a recording or a clip.
+func (p *Pacer) WaitForArchive(ctx context.Context) error { return p.WaitForCore(ctx, ClassArchive) }
+
+// GetCoreWait returns for how long the oldest request has been waiting of those that live channels need. It rises also
+// while nothing completes. The higher renditions absorb every burst, so their wait counts only beyond sheddableSlack.
+func (p *Pacer) GetCoreWait() time.Duration {
+	return max(p.gate.getLongestWait(levelSource, levelLowest, levelEssential), p.gate.getLongestWait(levelSheddable)-sheddableSlack)
 }
 
 // IsActive reports whether viewers' requests are being delayed.
 func (p *Pacer) IsActive() bool {
-	return p.viewers.limiter.Load() != nil || p.link.limiter.Load() != nil
+	return p.link.limiter.Load() != nil || p.gate.getLongestWait(levelEssential, levelSurplus) > writelatency.Queued
 }
 
-// AddSample adapts the rates to the busy share of the machine's cores. It returns an upper bound on the
-// cores that pacing could take back from viewers. Their guaranteed share is part of the channels' cost.
-func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores float64) {
-	if busyShare > targetShare {
-		p.ActivateGate()
-	}
-	p.handshakes.addSample(elapsed, busyShare)
-	p.workerHandshakes.addSample(elapsed, busyShare)
-	return max(0, p.viewers.addSample(elapsed, busyShare)-p.viewers.minRate) * tokenTime.Seconds()
-}
-
-// cpuPacer holds the rate of one kind of work.
-type cpuPacer struct {
-	minRate    float64
-	tokenCount atomic.Int64                 // Since the last sample.
-	limiter    atomic.Pointer[rate.Limiter] // Nil unless the work is paced.
-}
-
-func (p *cpuPacer) addSample(elapsed time.Duration, busyShare float64) (tokenRate float64) {
-	tokenRate = float64(p.tokenCount.Swap(0)) / elapsed.Seconds()
-	factor := min(maxGrowthFactor, targetShare/busyShare)
-	switch limiter := p.limiter.Load(); {
-	case limiter == nil:
-		if busyShare > saturatedShare && tokenRate > p.minRate {
-			p.limiter.Store(rate.NewLimiter(rate.Limit(max(p.minRate, tokenRate*factor)), maxBurst))
+// AddSample guarantees viewers the requests of a cache that reads everything of channels once, if that exceeds guaranteedShare.
+// It returns an upper bound on the cores that they have used beyond the guarantee, which is part of the channels' cost.
+func (p *Pacer) AddSample(elapsed time.Duration, channels []LiveChannel) (viewerCores float64) {
+	var cacheTime time.Duration
+	for _, live := range channels {
+		requestCount := time.Duration(cacheRequestCount)
+		if live.HasLowLatency {
+			requestCount *= 1 + partsPerSegment
 		}
-	case tokenRate < float64(limiter.Limit())/2 && limiter.Tokens() > 0:
-		p.limiter.Store(nil)
-	default:
-		limiter.SetLimit(rate.Limit(max(p.minRate, float64(limiter.Limit())*factor)))
+		cacheTime += requestCount*(requestCost+responseCost) + estimateResponseCost(2*live.SegmentSize) // The ladder is about as large as the source.
 	}
-	return tokenRate
+	cacheCores := cacheTime.Seconds() / media.TargetDuration.Seconds()
+	limit, burst := convertToRate(max(guaranteedShare*p.cores, cacheRateFactor*cacheCores))
+	p.shares[classViewer].SetLimit(limit)
+	p.shares[classViewer].SetBurst(burst)
+	return max(0, time.Duration(p.viewerTime.Swap(0)).Seconds()/elapsed.Seconds()-max(guaranteedShare*p.cores, cacheCores))
 }

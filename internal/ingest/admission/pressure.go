@@ -14,6 +14,8 @@ const (
 	minLatencySampleCount = 4
 	// maxCPUShareWithRoom is the most at which a server can absorb a burst, or another's shards.
 	maxCPUShareWithRoom = 0.75
+	// busyShare of the cores leaves no CPU time for work that can wait.
+	busyShare = 0.85
 	// highFullness lets shards leave a small server before it refuses their channels.
 	highFullness = 0.9
 	// A server is a bottleneck if a measure of its pressure is above the others' by these factors.
@@ -64,13 +66,14 @@ func (m *measurement) computeCPUShare() float64 {
 func (c *Controller) IsCPUBusy() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.model.listSamples(SampleInterval)[0].computeCPUShare() > targetShare
+	latest := c.model.listSamples(SampleInterval)[0]
+	return latest.computeCPUShare() > busyShare || latest.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued)
 }
 
 // HasCPUQueue reports whether requests have waited for a core during pressureDuration. A late transfer is then no sign
 // of a bad worker or path, and a second attempt would only lengthen the queue.
 func (c *Controller) HasCPUQueue() bool {
-	return !c.holdsForDuration(pressureDuration, func(m measurement) bool { return m.usage[CPUQueue] <= ComputeLatencyShare(writelatency.Queued/2) })
+	return !c.holdsForDuration(pressureDuration, func(m measurement) bool { return m.usage[CPUQueue] <= ComputeLatencyShare(writelatency.Congested) })
 }
 
 // IsLoaded reports whether the channels use so much CPU time that the clients of a failed peer would queue for it.
@@ -85,7 +88,7 @@ func (c *Controller) LacksCPUHeadroom() bool {
 
 // IsHigh reports whether the server may be a bottleneck.
 func (p Pressure) IsHigh() bool {
-	return p.Latency > writelatency.Queued || p.CPUShare > targetShare || p.Fullness > highFullness
+	return p.Latency > writelatency.Queued || p.CPUShare > busyShare || p.Fullness > highFullness
 }
 
 // IsBottleneck reports whether the pressure is high, and clearly above that of most others, which have room.
@@ -93,7 +96,7 @@ func (p Pressure) IsBottleneck(others []Pressure) bool {
 	lowerCount := 0
 	for _, other := range others {
 		isLower := p.Latency > max(writelatency.Queued, latencyExcessFactor*other.Latency) ||
-			p.CPUShare > max(targetShare, cpuExcessFactor*other.CPUShare) || p.Fullness > max(highFullness, fullnessExcessFactor*other.Fullness)
+			p.CPUShare > max(busyShare, cpuExcessFactor*other.CPUShare) || p.Fullness > max(highFullness, fullnessExcessFactor*other.Fullness)
 		hasRoom := other.Latency <= writelatency.Congested && max(other.CPUShare, other.PredictedCPUShare) <= maxCPUShareWithRoom
 		if hasRoom && isLower {
 			lowerCount++

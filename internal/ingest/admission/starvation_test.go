@@ -1,12 +1,7 @@
 package admission
 
 import (
-	"runtime"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -75,105 +70,4 @@ func TestStandingCPUQueueRefusesAndSheds(t *testing.T) {
 	m.addSamples(SampleInterval, Sample{ForeignCPU: 0.5})
 	require.False(t, m.IsStarved())
 	require.Empty(t, m.GetIngestRefusal(0))
-}
-
-// Each request stays runnable for stepCount rounds of the scheduler.
-func TestBacklogStaysOutOfTheRunQueue(t *testing.T) {
-	const requestCount, stepCount = 2000, 10
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	p := NewPacer(1)
-	p.AddSample(SampleInterval, 1)
-	var runningCount atomic.Int64
-	runningCounts := make([]int64, requestCount)
-	var group sync.WaitGroup
-	for index := range requestCount {
-		group.Go(func() {
-			p.WaitForCore(ClassWorker)
-			runningCounts[index] = runningCount.Add(1)
-			for range stepCount {
-				runtime.Gosched()
-			}
-			runningCount.Add(-1)
-		})
-	}
-	group.Wait()
-	require.Less(t, slices.Max(runningCounts), int64(requestCount/10))
-	require.Positive(t, p.TakeCoreWait())
-	require.Zero(t, p.TakeCoreWait())
-}
-
-func TestSourcesPassTheBacklogsOfOtherClasses(t *testing.T) {
-	const requestCount = 500
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	p := NewPacer(1)
-	p.AddSample(SampleInterval, 1)
-	var startedCounts [classCount]atomic.Int64
-	var sheddableCount int64 // When the last source starts.
-	var group sync.WaitGroup
-	start := make(chan struct{})
-	for index := range 2 * requestCount {
-		class := []Class{ClassSheddable, ClassSource}[index%2]
-		group.Go(func() {
-			<-start
-			p.WaitForCore(class)
-			if startedCounts[class].Add(1) == requestCount && class == ClassSource {
-				sheddableCount = startedCounts[ClassSheddable].Load()
-			}
-		})
-	}
-	close(start)
-	group.Wait()
-	require.Less(t, sheddableCount, int64(requestCount/2))
-}
-
-func TestWorkersDoNotUseTheHandshakeRateOfPublishers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer(1)
-		for range 1000 {
-			require.NoError(t, p.WaitForHandshake(t.Context(), true))
-			require.NoError(t, p.WaitForHandshake(t.Context(), false))
-		}
-		p.AddSample(time.Second, 1)
-		var group sync.WaitGroup
-		for range 5000 {
-			group.Go(func() { _ = p.WaitForHandshake(t.Context(), true) })
-		}
-		synctest.Wait()
-		start := time.Now()
-		for range maxBurst / handshakeTokens {
-			require.NoError(t, p.WaitForHandshake(t.Context(), false))
-		}
-		require.Zero(t, time.Since(start))
-		group.Wait()
-	})
-}
-
-func TestHandshakeTimesOutInItsQueueForACore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer(1)
-		p.ActivateGate()
-		p.gate.semaphores[classHandshake] <- struct{}{} // The head of the queue does not get the core.
-		start := time.Now()
-		require.ErrorIs(t, p.WaitForHandshake(t.Context(), false), errHandshakeRate)
-		require.Equal(t, time.Second, time.Since(start))
-		require.NoError(t, p.WaitForHandshake(t.Context(), true))
-	})
-}
-
-func TestSurvivorWithFullCoresShedsAtAShortQueue(t *testing.T) {
-	for _, test := range []struct {
-		channelCount           int
-		cpuShare, unusedWeight float64
-		expected               bool
-	}{{850, 1, 1, true}, {850, 1, 0, false}, {850, 0.9, 1, false}, {500, 1, 1, false}} {
-		m := newModel(t, 10_000, 0.8)
-		for range 3 {
-			m.AddSample(m.now, Sample{
-				Usage: Usage{CPU: test.cpuShare, CPUQueue: ComputeLatencyShare(80 * time.Millisecond)}, Channels: make([]LiveChannel, test.channelCount),
-				Layout: Layout{ServerCount: 3, UnusedWeight: test.unusedWeight},
-			})
-		}
-		_, isSaturated := m.FindBottleneck()
-		require.Equal(t, test.expected, isSaturated, "%+v", test)
-	}
 }

@@ -12,7 +12,7 @@ const (
 	WriteRate
 	BufferMemory
 	WriteLatency
-	// CPUQueue is the wait in Pacer.WaitForCore.
+	// CPUQueue is Pacer.GetCoreWait.
 	CPUQueue
 	// Bandwidth is 1 while renditions are shed because the cluster is saturated, which empties the queues.
 	Bandwidth

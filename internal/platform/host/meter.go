@@ -4,10 +4,16 @@ import (
 	"time"
 )
 
+// quotaInterval is the period at which a Meter reads the CPU quota.
+const quotaInterval = time.Second
+
 // Meter measures CPU usage between its calls.
 type Meter struct {
 	host     *Host
 	previous usage
+	// limited is host with the current quota, which an operator may change at any time. quotaAge is the time since it was read.
+	limited  *Host
+	quotaAge time.Duration
 }
 
 // NewMeter returns a meter whose first measurement starts now.
@@ -33,14 +39,18 @@ type Load struct {
 
 // Measure returns the load since the previous call.
 func (m *Meter) Measure(elapsed time.Duration) Load {
+	if m.quotaAge += elapsed; m.limited == nil || m.quotaAge >= quotaInterval {
+		m.limited, m.quotaAge = &Host{root: m.host.root, affinity: m.host.affinity, quota: readCPUQuota(m.host.root)}, 0
+	}
 	before, after := m.previous, m.host.readProcessUsage()
 	m.previous = after
+	after.cgroup = max(after.cgroup, before.cgroup+after.own-before.own) // That of a new quota is unknown.
 	load := Load{
 		OwnCores:  (after.own - before.own).Seconds() / elapsed.Seconds(),
-		BusyShare: max(0, 1-m.host.computeUnusedCores(before, after, elapsed)/m.host.GetCores()),
+		BusyShare: max(0, 1-max(0, m.limited.computeUnusedCores(before, after, elapsed))/m.host.GetCores()),
 	}
 	after.idle += after.nice - before.nice
-	load.ForeignShare = max(0, 1-m.host.computeSpareCores(before, after, elapsed)/m.host.GetCores())
+	load.ForeignShare = max(0, 1-m.limited.computeSpareCores(before, after, elapsed)/m.host.GetCores())
 	return load
 }
 

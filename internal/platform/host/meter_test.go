@@ -20,3 +20,11 @@ func TestForeignShareExcludesIdleAndLowPriorityTime(t *testing.T) {
 	files["sys/fs/cgroup/cpu.max"], files["sys/fs/cgroup/cpu.stat"] = "200000 100000", "usage_usec 1500000\nuser_usec 1"
 	require.Equal(t, Load{OwnCores: 1, BusyShare: 0.75, ForeignShare: 0.25}, measure())
 }
+
+func TestMeterFollowsAQuotaThatIsSetAfterTheStart(t *testing.T) {
+	files := map[string]string{"proc/stat": "cpu0 0 0 0 300 0\n", "proc/self/stat": "7 (a) S 1 1 1 0 -1 0 0 0 0 0 50 50 0 0 20 0"}
+	meter := &Meter{host: newHost(files)}
+	files["sys/fs/cgroup/cpu.max"] = "100000 100000"
+	meter.host.root = newHost(files).root
+	require.Equal(t, Load{OwnCores: 1, BusyShare: 1, ForeignShare: 0.75}, meter.Measure(time.Second))
+}

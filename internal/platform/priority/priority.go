@@ -1,4 +1,4 @@
-// Package priority is the queue before each resource that writes compete for: a disk, or a peer's stream.
+// Package priority is the queue before each resource that work competes for: the cores, a disk, or a peer's stream.
 package priority
 
 import (
@@ -59,12 +59,18 @@ func (q *Queue[T]) Remove(item *Item[T]) bool {
 
 // GetLongestWait returns for how long the oldest item of any level has waited, or 0.
 func (q *Queue[T]) GetLongestWait() (wait time.Duration) {
-	for index := range q.levels {
-		if front := q.levels[index].Front(); front != nil {
-			wait = max(wait, monotonic.Now()-front.Value.(*Item[T]).pushedAt)
-		}
+	for level := range Lowest + 1 {
+		wait = max(wait, q.GetWait(level))
 	}
 	return wait
+}
+
+// GetWait returns for how long the oldest item of level has waited, or 0.
+func (q *Queue[T]) GetWait(level Level) time.Duration {
+	if front := q.levels[level].Front(); front != nil {
+		return monotonic.Now() - front.Value.(*Item[T]).pushedAt
+	}
+	return 0
 }
 
 // RemoveOlderThan removes and returns the values that have waited for longer than timeout, at all levels.

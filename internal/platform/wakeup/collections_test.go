@@ -8,8 +8,8 @@ import (
 )
 
 func TestOnlyASmallHeapWithRoomIsCollectedLessOften(t *testing.T) {
-	require.Equal(t, 400, computeGCPercent(32<<20, math.MaxInt64))
-	require.Equal(t, 3200, computeGCPercent(0, math.MaxInt64))
-	require.Equal(t, 100, computeGCPercent(1<<30, math.MaxInt64))
-	require.Equal(t, 100, computeGCPercent(32<<20, 128<<20))
+	require.Equal(t, 400, computeGCPercent(32<<20, minHeapGrowth, math.MaxInt64))
+	require.Equal(t, 3200, computeGCPercent(0, minHeapGrowth, math.MaxInt64))
+	require.Equal(t, 100, computeGCPercent(1<<30, minHeapGrowth, math.MaxInt64))
+	require.Equal(t, 100, computeGCPercent(32<<20, minHeapGrowth, 128<<20))
 }

@@ -41,10 +41,15 @@ func ScaleProcessors(ctx context.Context) {
 	s := scaler{limit: runtime.GOMAXPROCS(0)}
 	defer runtime.GOMAXPROCS(s.limit)
 	var waits waitMeter
+	var starvation starvationMeter
 	previousTime, previousUsage := time.Now(), readCPUTime()
 	monotonic.Repeat(ctx, sampleInterval, func() {
 		now, usage := time.Now(), readCPUTime()
-		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage)/float64(now.Sub(previousTime)), waits.measureMeanWait()))
+		elapsed, meanWait := now.Sub(previousTime), waits.measureMeanWait()
+		if starvation.isStarved() {
+			meanWait = max(meanWait, maxSingleWait)
+		}
+		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage)/float64(elapsed), meanWait))
 		previousTime, previousUsage = now, usage
 	})
 }

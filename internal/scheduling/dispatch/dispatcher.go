@@ -172,6 +172,13 @@ func (d *Dispatcher) SelectJobs(settings channel.Channel, ladder media.Ladder, i
 	return d.tracker.SelectJobs(monotonic.Now(), settings, ladder, info, outputs, isStreamed)
 }
 
+// CountSelectedJobs returns how many renditions of ladder SelectJobs would give the channel now.
+func (d *Dispatcher) CountSelectedJobs(settings channel.Channel, ladder media.Ladder) int {
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
+	return d.tracker.CountSelectedJobs(settings, ladder)
+}
+
 // RemoveChannel stops counting the demand of a channel whose broadcast has ended. Otherwise that
 // happens only after the channel has been silent for some segments.
 func (d *Dispatcher) RemoveChannel(id channel.ID) {
@@ -188,13 +195,9 @@ func (d *Dispatcher) ReleaseChannel(id channel.ID) {
 	d.tracker.ReleaseChannel(id)
 }
 
-// AddJob queues a job. If it is open already, only its deadline changes. A saturated server drops those whose transfers
-// it would refuse: each would hold a worker's connection in a queue, and the worker's next job would need a new one.
+// AddJob queues a job. If it is open already, only its deadline changes.
 func (d *Dispatcher) AddJob(newJob job.Job) {
 	d.mutex.post(func() {
-		if newJob.ID.Rendition > 0 && d.mustGiveUp(newJob.ID.Channel) {
-			return
-		}
 		d.scheduler.AddJob(monotonic.Now(), newJob)
 		d.recordLatestJob(newJob)
 	})

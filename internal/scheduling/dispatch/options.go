@@ -73,13 +73,11 @@ type Options struct {
 	GetEncoder func() encoder.Settings
 	// GetEfforts returns the efforts that channels may be switched to.
 	GetEfforts func() shedding.Efforts
-	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.
-	GetBottleneck func() shedding.Bottleneck
+	// GetSaturation describes the load of this server's cores, disk and link. With a Bottleneck, the server sheds.
+	GetSaturation func() shedding.Saturation
 	// HasLongQueues, if set, reports whether the links or cores are too full for hedges, short slices and the usual rate
 	// of checks. It is called for each message to a worker.
 	HasLongQueues func() bool
-	// IsProtected reports whether a channel, of any owner, is shed after the others.
-	IsProtected func(channel.ID) bool
 	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.
 	HasClusterStatus func() bool
 	// BufferBytes is the memory of Objects. Incomplete uploads may reserve an eighth of it, and the slices of

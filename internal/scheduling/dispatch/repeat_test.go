@@ -37,7 +37,7 @@ func TestOverloadedServerConfirmsACommittedResult(t *testing.T) {
 	c := startCluster(t, func(o *dispatch.Options) {
 		isOverloaded := serverCount > 0
 		if serverCount++; isOverloaded {
-			o.GetBottleneck = getCPUBottleneck
+			o.GetSaturation = getCPUSaturation
 		}
 	})
 	jobs := c.addJobs(c.servers[0], 2)[1:]

@@ -45,7 +45,10 @@ func (d *Dispatcher) GetStatus() Status {
 // shedding.ReportInterval even without a controller, because it also sheds locally.
 func (d *Dispatcher) BuildReport() shedding.Report {
 	view, _ := d.options.Membership.GetView()
-	condition := shedding.Condition{Draining: checkAvailability(view) != nil, Bottleneck: d.getBottleneck(), Weight: view.GetSelf().GetWeight()}
+	condition := shedding.Condition{Draining: checkAvailability(view) != nil, Weight: view.GetSelf().GetWeight()}
+	if d.options.GetSaturation != nil {
+		condition.Saturation = d.options.GetSaturation()
+	}
 	d.mutex.Lock()
 	load := d.scheduler.GetLoad(monotonic.Now())
 	d.mutex.Unlock()
@@ -55,13 +58,6 @@ func (d *Dispatcher) BuildReport() shedding.Report {
 		d.tracker.SetEfforts(d.options.GetEfforts())
 	}
 	return d.tracker.BuildReport(monotonic.Now(), view.Self, condition, load)
-}
-
-func (d *Dispatcher) getBottleneck() shedding.Bottleneck {
-	if d.options.GetBottleneck == nil {
-		return ""
-	}
-	return d.options.GetBottleneck()
 }
 
 // ApplyDirective adopts the controller's cut line and starts its worker moves.

@@ -8,10 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -86,10 +84,7 @@ func (d *Dispatcher) runTransfer(ctx context.Context, capability string, transfe
 func (d *Dispatcher) findOpenJobs(ctx context.Context, grant *workerproto.Grant) (open job.RenditionSet, refusals []error, err error) {
 	for rendition := range grant.Bundle.Renditions.All() {
 		id := grant.Bundle.GetJob(rendition)
-		if err = d.owner.CheckJob(ctx, id); err == nil && rendition > 0 && d.mustGiveUp(id.Channel) {
-			// The cut line affects only new segments, and each transfer takes its share of the link from the sources.
-			err = fmt.Errorf("%w: server is overloaded", job.ErrClosed)
-		}
+		err = d.owner.CheckJob(ctx, id)
 		switch refusals = append(refusals, err); {
 		case err == nil:
 			open |= job.NewRenditionSet(rendition)
@@ -103,19 +98,6 @@ func (d *Dispatcher) findOpenJobs(ctx context.Context, grant *workerproto.Grant)
 		return 0, refusals, err
 	}
 	return open, refusals, nil
-}
-
-// mustGiveUp reports whether this server is too saturated for the higher renditions of a channel.
-func (d *Dispatcher) mustGiveUp(id channel.ID) bool {
-	if d.getBottleneck() == "" {
-		return false
-	}
-	if d.options.IsProtected == nil || !d.options.IsProtected(id) {
-		return true
-	}
-	d.trackerMutex.Lock()
-	defer d.trackerMutex.Unlock()
-	return d.tracker.GivesUpProtectedJobs(monotonic.Now())
 }
 
 func (d *Dispatcher) beginTransfer(key transferKey, holder workerproto.Identity) error {
@@ -147,7 +129,7 @@ func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 		if err != nil || index < 0 || index >= len(inputs) {
 			return fmt.Errorf("%w: input index is %.20q, expected 0 to %d", errBadRequest, r.PathValue("index"), len(inputs)-1)
 		}
-		if !grant.IsCheck() && !grant.IsTrial() && (!d.hasSegment(grant.Bundle.SegmentID) || d.getBottleneck() != "") {
+		if !grant.IsCheck() && !grant.IsTrial() && !d.hasSegment(grant.Bundle.SegmentID) {
 			if _, _, err := d.findOpenJobs(ctx, grant); err != nil {
 				return err
 			}

@@ -77,8 +77,10 @@ func NewDefaultTuning() Tuning {
 type serverState struct {
 	Report
 	reportedAt time.Duration
-	// saturatedSince is the time of the first of the consecutive reports with a Bottleneck.
-	saturatedSince time.Duration
+	// saturatedSince is the time of the first report with a Bottleneck. A later one continues its saturation until saturationEndsAt.
+	saturatedSince, saturationEndsAt time.Duration
+	// shedShare sums the load steps of the latest consecutive reports with a Bottleneck.
+	shedShare float64
 	// incoming is the capacity that other servers have released to this one.
 	incoming float64
 	// abandonedWork and missedWork have accumulated since the last decision.
@@ -190,9 +192,7 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	} else if report.Load.Capacity+report.Load.UnprovenCapacity == 0 && report.Load.WorkerCount > 0 {
 		c.holdLineForSilentWorkers(now, server)
 	}
-	if !found || server.Bottleneck == "" {
-		server.saturatedSince = now
-	}
+	server.recordSaturation(now, &report)
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
 	server.Report, server.reportedAt = report, now
@@ -253,9 +253,9 @@ func (c *Controller) decide(now time.Duration) {
 		c.assignSchedulers(total)
 	}
 	if c.saturation.isInherited && hasAllReports {
-		c.saturation.inheritLimit(now, total)
+		c.saturation.inheritLimit(now, c.collectDemand(), total)
 	}
-	c.saturation.update(now, elapsed, c.servers, total)
+	c.saturation.update(now, elapsed, c.servers, c.collectDemand, total)
 	switch {
 	case now >= c.holdUntil && (now >= c.silenceHoldUntil || total.capacity < c.minHeldCapacity):
 		if !c.hasDecided && c.line.IsActive() {

@@ -30,6 +30,8 @@ type testServer struct {
 	isSilent, isDraining bool
 	// maxWork, if not 0, is the admitted work above which the server is saturated.
 	maxWork   float64
+	delay     time.Duration
+	cpuShare  float64
 	weight    float64
 	slotSpeed float64
 	moves     []Move
@@ -74,8 +76,9 @@ func (c *testCluster) advance(interval time.Duration) {
 			report := server.BuildReport(now, server.id, Condition{Draining: server.isDraining, Weight: server.weight}, load)
 			report.Load.WorkerCount = cmp.Or(server.workerCount, report.Load.WorkerCount)
 			if server.maxWork > 0 && report.Admitted > server.maxWork {
-				report.Bottleneck = BottleneckCPU
+				report.Bottleneck, report.Delay = BottleneckCPU, server.delay
 			}
+			report.CPUShare = server.cpuShare
 			server.backlog = min(max(0, server.backlog+(report.Admitted+report.SlowWork-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
 			if !server.isSilent {
 				directive := c.controller.HandleReport(now, report)

@@ -15,8 +15,8 @@ const ReportInterval = timing.Report
 // Condition is the state of a server apart from its channels and workers.
 type Condition struct {
 	// Draining has the server's workers moved away.
-	Draining   bool       `json:"draining,omitempty"`
-	Bottleneck Bottleneck `json:"bottleneck,omitempty"`
+	Draining bool `json:"draining,omitempty"`
+	Saturation
 	// Weight is cluster.Server.GetWeight. 0 stands for 1.
 	Weight float64 `json:"weight,omitempty"`
 }

@@ -21,25 +21,44 @@ const (
 	// localShedDuration is how long a saturated server sheds beyond the controller's line. Together with
 	// the exchange of one report it stays within the 2 s in which channels may differ in what is shed.
 	localShedDuration = 6 * ReportInterval
-	// localHalfLife is the time in which that server halves its admitted work.
-	localHalfLife = 2 * ReportInterval
-	// saturationHalfLife is the time in which a saturated cluster halves its admitted work. Results
-	// follow their jobs by seconds, so a faster decrease would only overshoot further.
-	saturationHalfLife = media.TargetDuration / 2
+	// A saturated server sheds loadStep of its sheddable load with each report at a delay of up to baseDelay, and in proportion
+	// at a longer one. So it is down to the lowest rendition within two reports if nothing completes.
+	loadStep, baseDelay = 0.14, 250 * time.Millisecond
+	// The controller begins with firstStepShare of the load. The reports show the effect late, so its next
+	// steps follow only the delay beyond baseDelay, and grow by loadStep in each loadStepRamp.
+	firstStepShare, loadStepRamp = 0.22, media.TargetDuration
 	// After saturationHold without saturation the limit rises: slowly at first, because the capacity
-	// is probably near, and by the whole demand within saturationRecovery. The first rise takes half
+	// is probably near, and by the whole load within saturationRecovery. The first rise takes half
 	// of that time, because a single saturation may have had a cause that has ended.
 	saturationHold     = settlingTime
 	saturationRecovery = 2 * saturationHold
+	// Spare CPU time can be measured, so it raises the limit without a hold, until the busiest server uses targetCPUShare. The
+	// sheddable load is about half of the rest, and follows its jobs by a segment, of which headroomTime is the same half.
+	targetCPUShare, headroomTime = 0.9, media.TargetDuration / 2
 	// saturationMemory is the time after which a saturation counts as the first again.
 	saturationMemory = timing.Housekeeping
 )
+
+// Saturation is the load of a server's cores, disk and link. A server of release 0.4 sets only Bottleneck.
+type Saturation struct {
+	Bottleneck Bottleneck `json:"bottleneck,omitempty"`
+	// Delay, with a Bottleneck, is how long the work waits for it.
+	Delay time.Duration `json:"delay,omitempty"`
+	// CPUShare is the used share of the CPU time that the server can get, or 0 if that is unknown.
+	CPUShare float64 `json:"cpu_share,omitempty"`
+}
+
+// computeLoadStep returns the share of the sheddable load that a saturated server sheds with one report.
+func (s Saturation) computeLoadStep() float64 {
+	return loadStep * max(1, s.Delay.Seconds()/baseDelay.Seconds())
+}
 
 // localSaturation is one server's response to its own saturation, until its shards have moved or the controller's line has followed.
 type localSaturation struct {
 	isSaturated bool // In the latest report.
 	// line is zero unless the server is within localShedDuration of startedAt.
 	line      Line
+	share     float64 // Of the sheddable load, at line.
 	startedAt time.Duration
 	// nextStartAt keeps a signal that comes and goes from prolonging the difference from the other servers.
 	nextStartAt time.Duration
@@ -49,15 +68,20 @@ type localSaturation struct {
 func (s *localSaturation) update(now time.Duration, report *Report) {
 	if s.isSaturated = report.Bottleneck != ""; s.isSaturated {
 		if now >= s.nextStartAt {
-			s.startedAt = now
+			s.startedAt, s.share = now, 1
 		}
 		s.nextStartAt = now + saturationHold
 	}
-	elapsed := now - s.startedAt
-	if s.nextStartAt == 0 || elapsed >= localShedDuration {
+	if s.nextStartAt == 0 || now-s.startedAt >= localShedDuration {
 		s.line = Line{}
-	} else if line := report.findLine(report.Admitted * math.Exp2(-1-elapsed.Seconds()/localHalfLife.Seconds())); s.isSaturated && line.isBeyond(s.line) {
-		s.line = line
+	} else if s.isSaturated {
+		var demand demandTable
+		demand.addReport(report)
+		curve := demand.buildLoadCurve()
+		s.share = min(s.share, curve.findShare(report.Admitted)) - report.computeLoadStep()
+		if line := demand.findLine(curve.findWork(s.share)); line.isBeyond(s.line) {
+			s.line = line
+		}
 	}
 }
 
@@ -68,18 +92,19 @@ type saturationLimit struct {
 	isWidespread bool       // As from findBottleneck, at any time since the limit became active.
 	isInherited  bool       // Until inheritLimit.
 	bottleneck   Bottleneck // The latest one.
-	share        float64    // Of the demand, at saturatedAt.
+	share        float64    // Of the sheddable load, at saturatedAt.
 	saturatedAt  time.Duration
-	recovery     time.Duration // The time in which the limit rises by the whole demand.
+	startedAt    time.Duration // Of the consecutive decisions with a bottleneck.
+	recovery     time.Duration // The time in which the limit rises by the whole load.
 	limit        float64       // Work per second.
 }
 
 // inheritLimit continues from the work that the predecessor admitted. The servers report no saturation
 // under its line, so everything would otherwise be restored at once.
-func (l *saturationLimit) inheritLimit(now time.Duration, total totals) {
+func (l *saturationLimit) inheritLimit(now time.Duration, demand *demandTable, total totals) {
 	if l.isInherited = false; !l.isActive {
 		l.isActive, l.isWidespread, l.saturatedAt, l.recovery = true, true, now, saturationRecovery
-		l.share = total.admitted / max(total.demand, math.SmallestNonzeroFloat64)
+		l.share = demand.buildLoadCurve().findShare(total.admitted)
 	}
 }
 
@@ -110,23 +135,68 @@ func findBottleneck(now time.Duration, servers []*serverState) (bottleneck Bottl
 	return "", false
 }
 
-func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverState, total totals) {
-	if bottleneck, isWidespread := findBottleneck(now, servers); bottleneck != "" {
-		if !l.isActive || now > l.saturatedAt+saturationHold {
-			l.share = total.admitted / max(total.demand, math.SmallestNonzeroFloat64) / math.Sqrt2
+func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverState, collectDemand func() *demandTable, total totals) {
+	bottleneck, isWidespread := findBottleneck(now, servers)
+	if bottleneck == "" && !l.isActive {
+		return
+	}
+	curve := collectDemand().buildLoadCurve()
+	if bottleneck != "" {
+		isNew := !l.isActive || now > l.saturatedAt+saturationHold
+		if isNew {
+			l.share = curve.findShare(total.admitted)
 			isFirst := l.recovery == 0 || now > l.saturatedAt+saturationMemory
 			if l.recovery = saturationRecovery; isFirst {
 				l.recovery /= 2
 			}
 		}
-		l.share *= math.Exp2(-elapsed.Seconds() / saturationHalfLife.Seconds())
+		var step float64
+		if isNew || now-l.saturatedAt > 2*ReportInterval {
+			l.startedAt, step = now, firstStepShare*l.share
+		}
+		for _, server := range servers {
+			if isNew && !isWidespread { // The line catches up with the server's own.
+				step = max(step, server.shedShare)
+			} else if server.Bottleneck != "" {
+				stepCount := max(0, server.Delay-baseDelay).Seconds()/baseDelay.Seconds() + (now-l.startedAt).Seconds()/loadStepRamp.Seconds()
+				step = max(step, stepCount*loadStep*elapsed.Seconds()/ReportInterval.Seconds())
+			}
+		}
+		l.share = max(0, l.share-step)
 		l.isWidespread = isWidespread || l.isActive && l.isWidespread
 		l.isActive, l.saturatedAt, l.bottleneck = true, now, bottleneck
+	} else if l.bottleneck == BottleneckCPU {
+		l.share += findCPUHeadroom(servers) * elapsed.Seconds() / headroomTime.Seconds()
 	}
-	if l.isActive {
-		share := l.share + math.Pow(max(0, now-l.saturatedAt-saturationHold).Seconds()/l.recovery.Seconds(), 2)
-		l.isActive, l.limit = share < 1, share*total.demand
+	share := l.share + math.Pow(max(0, now-l.saturatedAt-saturationHold).Seconds()/l.recovery.Seconds(), 2)
+	l.isActive, l.limit = share < 1, curve.findWork(share)
+}
+
+// findCPUHeadroom returns the share by which the CPU time of the busiest server may grow.
+func findCPUHeadroom(servers []*serverState) float64 {
+	var maxShare float64
+	for _, server := range servers {
+		switch {
+		case server.Draining:
+		case server.CPUShare == 0 || server.Bottleneck != "":
+			return 0
+		default:
+			maxShare = max(maxShare, server.CPUShare)
+		}
 	}
+	return max(0, targetCPUShare/max(maxShare, targetCPUShare/2)-1)
+}
+
+// recordSaturation takes each report of the server.
+func (s *serverState) recordSaturation(now time.Duration, report *Report) {
+	if report.Bottleneck == "" {
+		s.shedShare = 0
+		return
+	}
+	if now >= s.saturationEndsAt {
+		s.saturatedSince = now
+	}
+	s.saturationEndsAt, s.shedShare = now+saturationHold, s.shedShare+report.computeLoadStep()
 }
 
 // isClusterSaturated returns Directive.IsSaturated.

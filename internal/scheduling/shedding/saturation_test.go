@@ -28,14 +28,15 @@ func TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly(t *testing.T) {
 		for id := 2; id < 100; id++ {
 			countSelectedJobs(tracker, now, id, id)
 		}
-		condition := Condition{Bottleneck: BottleneckWrites}
+		condition := Condition{Saturation: Saturation{Bottleneck: BottleneckWrites}}
 		if now == time.Second*3 { // The signal comes and goes.
 			condition = Condition{}
 		}
 		require.Zero(t, tracker.BuildReport(now, 1, condition, newLoad(1e6, 0)).Line)
 		tracker.ApplyDirective(Directive{})
 		counts = append(counts, countSelectedJobs(tracker, now, 2, 2))
-		require.Equal(t, now > saturationHold, tracker.GivesUpProtectedJobs(now))
+		require.Equal(t, counts[len(counts)-1], tracker.CountSelectedJobs(channel.Channel{ID: 2, Viewers: 2}, testLadder))
+		require.Equal(t, 4, tracker.CountSelectedJobs(protected, testLadder))
 	}
 	require.Equal(t, []int{3, 2, 1, 4}, slices.Compact(slices.Clone(counts)))
 	require.EqualValues(t, localShedDuration/ReportInterval, slices.Index(counts, 4))
@@ -107,6 +108,40 @@ func TestSaturationLimitSurvivesAChangeOfController(t *testing.T) {
 	}
 	c.advance(saturationHold + saturationRecovery)
 	require.False(t, c.controller.line.IsActive())
+}
+
+func TestLineReachesTheLowestRenditionWithinTwoSecondsOfSaturation(t *testing.T) {
+	for delay, duration := range map[time.Duration]time.Duration{time.Second / 2: 7 * ReportInterval, time.Second: 4 * ReportInterval} {
+		c := newTestCluster(t, 3, 100)
+		c.servers[0].maxWork, c.servers[1].maxWork, c.servers[0].delay = 1, 1, delay
+		c.advance(duration + ReportInterval)
+		require.Less(t, c.getAdmittedShare(), 0.03, delay)
+	}
+}
+
+func TestLineFollowsAServerWhoseSaturationComesAndGoes(t *testing.T) {
+	c := newTestCluster(t, 6, 100)
+	for _, maxWork := range []float64{1, 0, 1} {
+		c.servers[3].maxWork = maxWork
+		c.advance(time.Second)
+	}
+	require.True(t, c.controller.line.IsActive())
+}
+
+func TestSpareCPUTimeRestoresTheLadderWithoutAHold(t *testing.T) {
+	for cpuShare, expected := range map[float64]bool{0.4: true, 0.95: false, 0: false} {
+		c := newTestCluster(t, 3, 100)
+		for _, server := range c.servers {
+			server.maxWork, server.cpuShare = 1, 0.4
+		}
+		c.advance(3 * time.Second)
+		for _, server := range c.servers {
+			server.maxWork = 0
+		}
+		c.servers[2].cpuShare = cpuShare
+		c.advance(4 * time.Second)
+		require.Equal(t, expected, !c.controller.line.IsActive(), cpuShare)
+	}
 }
 
 func TestSaturationLimitKeepsTheRestoreDelay(t *testing.T) {

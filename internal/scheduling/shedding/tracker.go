@@ -77,10 +77,20 @@ func (t *Tracker) GetLine() Line {
 	return t.line
 }
 
-// GivesUpProtectedJobs reports whether a saturated server gives up the running jobs of protected channels too.
-// It does once the line has reached them, or if giving up the others has not ended the saturation.
-func (t *Tracker) GivesUpProtectedJobs(now time.Duration) bool {
-	return t.GetLine().Rank.IsProtected || now < t.saturation.nextStartAt && now-t.saturation.startedAt > saturationHold
+// CountSelectedJobs returns how many renditions of ladder the line in force leaves a channel.
+func (t *Tracker) CountSelectedJobs(settings channel.Channel, ladder media.Ladder) int {
+	rank := newRank(settings)
+	if c := t.channelsByID[settings.ID]; c != nil {
+		rank.Viewers = c.rank.Viewers
+	}
+	return t.GetLine().selectJobs(rank, ListPixelRates(ladder)).Count
+}
+
+func newRank(settings channel.Channel) Rank {
+	return Rank{
+		IsProtected: settings.Protected, Priority: min(max(settings.Priority, math.MinInt32), math.MaxInt32), Viewers: min(max(settings.Viewers, 0), math.MaxInt32),
+		TieBreak: uint32(settings.ID >> 32), // The low bits of an ID select the shard, so the high ones are independent of the server.
+	}
 }
 
 // IsRecovering reports whether this server keeps up, but its recent jobs may have waited for its own or the cluster's saturation.
@@ -94,11 +104,10 @@ func (t *Tracker) GetScheduler() Assignment { return t.scheduler }
 // SelectJobs records a new source segment, and decides on its jobs. It selects at least one, unless there are no outputs.
 // The outputs correspond to a prefix of ladder.
 func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output, isStreamed bool) job.Selection {
-	viewers := min(max(settings.Viewers, 0), math.MaxInt32)
-	c := t.channelsByID[settings.ID]
+	rank, c := newRank(settings), t.channelsByID[settings.ID]
+	viewers := rank.Viewers
 	if c == nil {
-		// The low bits of an ID select the shard, so the high ones are independent of the server.
-		c = &channelDemand{id: settings.ID, rank: Rank{Viewers: viewers, TieBreak: uint32(settings.ID >> 32)}, rankedAt: now - rankHold}
+		c = &channelDemand{id: settings.ID, rank: rank, rankedAt: now - rankHold}
 		t.channelsByID[c.id] = c
 		t.channels = append(t.channels, c)
 	}
@@ -106,7 +115,7 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder
 	if isStreamed { // info has only the first part.
 		c.nextSegmentAt = now + media.TargetDuration
 	}
-	c.rank.IsProtected, c.rank.Priority = settings.Protected, min(max(settings.Priority, math.MinInt32), math.MaxInt32)
+	c.rank.IsProtected, c.rank.Priority = rank.IsProtected, rank.Priority
 	if now-c.rankedAt >= rankHold && float64(max(viewers, c.rank.Viewers)) > rankChangeFactor*float64(min(viewers, c.rank.Viewers)) {
 		c.rank.Viewers, c.rankedAt = viewers, now
 	}

@@ -12,6 +12,8 @@ const (
 	Queued = 100 * time.Millisecond
 	// Congested makes the traffic yield that no promise depends on: viewers are paced. If it lasts, the server is saturated.
 	Congested = 250 * time.Millisecond
+	// Overloaded makes a saturated server give up the running jobs that its cut line has passed.
+	Overloaded = 2 * Congested
 	// Limit is the latency that counts as full use in admission.
 	Limit = time.Second
 )
@@ -20,7 +22,7 @@ const (
 const (
 	// CongestionDuration, for Queued and Congested, outlasts the failure of one holder.
 	CongestionDuration = 750 * time.Millisecond
-	// After SaturationDuration of Congested, renditions are shed, and the running jobs of all but the lowest are given up. It
-	// also outlasts the burst of channels whose segments are aligned, on a server that has room for them.
+	// SaturationDuration of Congested makes a server saturated although its channels' segments are aligned. It
+	// outlasts their burst, on a server that has room for them.
 	SaturationDuration = 2 * time.Second
 )
