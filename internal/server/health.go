@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/platform/wakeup"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -46,6 +48,22 @@ func (s *server) newReportHandler() func(health.Report) {
 			report.IsIsolated = report.IsIsolated && monotonic.Now() >= burstEndsAt && !s.admission.LacksCPUHeadroom()
 		}
 		s.membership.SetHealth(report)
+	}
+}
+
+// prepareForTakeovers gives this process all its processors whenever a server stops being eligible, until ctx ends.
+func (s *server) prepareForTakeovers(ctx context.Context) {
+	for previousCount := 0; ctx.Err() == nil; {
+		view, viewChanged := s.membership.GetView()
+		count := len(view.ListEligible(0))
+		if count < previousCount {
+			wakeup.PrepareForBurst()
+		}
+		previousCount = count
+		select {
+		case <-viewChanged:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -214,6 +214,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.repairClockHistory)
 	s.runTask(s.dialer.Run)
 	s.runTask(s.resetViewersWhenSlow)
+	s.runTask(s.prepareForTakeovers)
 	s.runTask(s.upgradeFormat)
 	s.runTask(s.pollNeighbors)
 	s.runTask(s.drainAfterCertificateExpiry)

@@ -33,6 +33,16 @@ func (l *latencyEstimate) getHedgeDelay() time.Duration {
 	return min(max(4*time.Duration(l.nanoseconds.Load()), minHedgeDelay), maxHedgeDelay)
 }
 
+// notifyLeaderChange returns a channel that is closed when the local member learns of a new leader, or nil without a member.
+func (s *Store) notifyLeaderChange() <-chan struct{} {
+	if s.supervisor != nil {
+		if i := s.supervisor.instance.Load(); i != nil {
+			return i.server.LeaderChangedNotify()
+		}
+	}
+	return nil
+}
+
 // callHedged returns the first answer to attempt. It starts another attempt on the next member
 // whenever one fails or the hedge delay passes, and cycles through the members until callTimeout:
 // a request that was forwarded to a failed leader is lost without an error, so only a new attempt
@@ -50,16 +60,16 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 	start, endpoints, outcomes := time.Now(), s.rankEndpoints(false), make(chan outcome)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+4*transferTime)
 	defer cancel()
-	hedgeDelay := s.latency.getHedgeDelay()
+	hedgeDelay, leaderChanged, firstLeader := s.latency.getHedgeDelay(), s.notifyLeaderChange(), s.poller.getLeaderID()
 	schedule := attemptSchedule{
-		retries: s.retries, memberCount: len(endpoints), hedgeDelay: hedgeDelay, leader: s.poller.getLeaderID(),
+		retries: s.retries, memberCount: len(endpoints), hedgeDelay: hedgeDelay, leader: firstLeader,
 		transferTime: transferTime, backoff: transferTime, backoffEnd: start.Add(hedgeDelay + transferTime),
 	}
 	next := time.NewTimer(hedgeDelay)
 	defer next.Stop()
 	startAttempt := func() {
 		index := schedule.recordStart()
-		result, attemptStart := outcome{index: index, endpoint: endpoints[index%len(endpoints)]}, time.Now()
+		result, attemptStart := outcome{index: index, endpoint: endpoints[schedule.selectMember(index)]}, time.Now()
 		go func() {
 			result.err = recoverPanic(func() (err error) {
 				result.response, err = attempt(ctx, result.endpoint)
@@ -79,7 +89,7 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 		select {
 		case result := <-outcomes:
 			if result.err == nil {
-				if result.endpoint != endpoints[0] {
+				if result.endpoint != endpoints[0] && s.poller.getLeaderID() == firstLeader { // An election delays every member.
 					endpoints[0].penalize()
 				}
 				s.retries.RecordSuccess()
@@ -94,6 +104,10 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 			if delay, isNewest := schedule.recordFailure(result.index); isNewest {
 				next.Reset(delay)
 			}
+		case <-leaderChanged: // The former leader has lost the pending attempts.
+			leaderChanged = s.notifyLeaderChange()
+			schedule.restartCycle()
+			next.Reset(0)
 		case <-next.C:
 			delay, isAllowed := schedule.decideAttempt(s.poller.getLeaderID())
 			next.Reset(delay)

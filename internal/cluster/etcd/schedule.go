@@ -28,9 +28,16 @@ type attemptSchedule struct {
 
 	leader                     memberID
 	startedCount, pendingCount int
+	cycleStart                 int // The index of an attempt on the preferred member.
 	exemptCount                int // Attempts that need no budget.
 	lastStart                  time.Time
 }
+
+// restartCycle makes the next attempt use the preferred member again.
+func (s *attemptSchedule) restartCycle() { s.cycleStart = s.startedCount }
+
+// selectMember returns the rank of the member for the attempt with the given index.
+func (s *attemptSchedule) selectMember(index int) int { return (index - s.cycleStart) % s.memberCount }
 
 // recordStart returns the index of the attempt.
 func (s *attemptSchedule) recordStart() int {

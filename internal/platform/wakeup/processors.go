@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
 )
 
 const (
@@ -31,6 +31,12 @@ const (
 	headroom = 2.5
 )
 
+// bursts has one pending call of PrepareForBurst.
+var bursts = make(chan struct{}, 1)
+
+// PrepareForBurst makes ScaleProcessors use its limit at once, as after a peak. The samples would take up to 0.6 s to get there.
+func PrepareForBurst() { notify.Send(bursts) }
+
 // ScaleProcessors makes GOMAXPROCS follow the CPU usage until ctx ends, because the runtime wakes an
 // idle processor for nearly every goroutine that becomes runnable. The value at the call is the upper
 // limit. The environment variable GOMAXPROCS turns the scaling off.
@@ -43,15 +49,24 @@ func ScaleProcessors(ctx context.Context) {
 	var waits waitMeter
 	var starvation starvationMeter
 	previousTime, previousUsage := time.Now(), readCPUTime()
-	monotonic.Repeat(ctx, sampleInterval, func() {
-		now, usage := time.Now(), readCPUTime()
-		elapsed, meanWait := now.Sub(previousTime), waits.measureMeanWait()
-		if starvation.isStarved() {
-			meanWait = max(meanWait, maxSingleWait)
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-bursts:
+			runtime.GOMAXPROCS(s.addCount(s.limit))
+		case <-ticker.C:
+			now, usage := time.Now(), readCPUTime()
+			elapsed, meanWait := now.Sub(previousTime), waits.measureMeanWait()
+			if starvation.isStarved() {
+				meanWait = max(meanWait, maxSingleWait)
+			}
+			runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage)/float64(elapsed), meanWait))
+			previousTime, previousUsage = now, usage
 		}
-		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage)/float64(elapsed), meanWait))
-		previousTime, previousUsage = now, usage
-	})
+	}
 }
 
 type scaler struct {
@@ -69,6 +84,11 @@ func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
 	if busyCores >= maxSingleBusyCores || meanWait >= maxSingleWait {
 		count = max(2, int(math.Ceil(headroom*busyCores)))
 	}
+	return s.addCount(count)
+}
+
+// addCount is addSample for a sample that needs count processors.
+func (s *scaler) addCount(count int) int {
 	s.counts[s.sampleCount%historyLength] = count
 	s.sampleCount++
 	sorted := s.counts
