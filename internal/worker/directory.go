@@ -26,6 +26,8 @@ type directory struct {
 	usesBalancer bool
 	moveTarget   workerproto.Server
 	failed       endpoint
+	// successor is the server to which the worker keeps an idle connection, or zero.
+	successor endpoint
 	// failedMoveCount is the number of consecutive failures to join failedTarget.
 	failedTarget    string
 	failedMoveCount int
@@ -39,8 +41,8 @@ func newDirectory(urls []string) directory {
 	return d
 }
 
-// listCandidates returns the target of a move first, the server that failed last, and all others in
-// random order, which spreads the workers of a failed server evenly.
+// listCandidates returns the target of a move first, then the successor, the server that failed last, and all
+// others in random order.
 func (d *directory) listCandidates() []endpoint {
 	var candidates []endpoint
 	for _, server := range d.servers {
@@ -54,6 +56,9 @@ func (d *directory) listCandidates() []endpoint {
 		}
 	}
 	shuffleEndpoints(candidates[knownCount:])
+	if index := slices.Index(candidates, d.successor); index >= 0 {
+		candidates[0], candidates[index] = candidates[index], candidates[0]
+	}
 	if index := slices.Index(candidates, d.failed); index >= 0 {
 		candidates = append(slices.Delete(candidates, index, index+1), d.failed)
 	}
@@ -104,6 +109,16 @@ func (d *directory) markJoined(source endpoint, welcome *workerproto.Welcome) {
 	}
 	d.servers = slices.Concat(welcome.Others, []workerproto.Server{welcome.Self})
 	d.moveTarget, d.failed = workerproto.Server{}, endpoint{}
+}
+
+// selectSuccessor takes the named one of others, or else a random one.
+func (d *directory) selectSuccessor(others []endpoint, name string) {
+	d.successor = endpoint{}
+	if index := slices.IndexFunc(others, func(e endpoint) bool { return e.name == name }); index >= 0 {
+		d.successor = others[index]
+	} else if len(others) > 0 {
+		d.successor = others[rand.IntN(len(others))]
+	}
 }
 
 func (d *directory) markFailed(failed endpoint) { d.failed = failed }

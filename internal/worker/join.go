@@ -39,38 +39,15 @@ const (
 
 // join tries servers until one accepts the worker. It returns no session if ctx is cancelled or the
 // error is permanent.
-func (w *Worker) join(ctx context.Context) (*session, error) {
+func (w *Worker) join(ctx context.Context) (*session, *workerproto.Welcome, error) {
 	backoff, timeout := reconnectJitter, minHandshakeTimeout
 	for ctx.Err() == nil {
-		var failures []error
-		timeoutCount := 0
-		for _, candidate := range append(w.directory.listCandidates(), w.directory.listFallbacks()...) {
-			session, welcome, err := w.dialServer(ctx, candidate, timeout)
-			if err != nil {
-				w.directory.markJoinFailed(candidate)
-				failures = append(failures, fmt.Errorf("join %s: %w", candidate.url, err))
-				if errors.Is(err, context.DeadlineExceeded) {
-					if timeoutCount++; timeoutCount%maxTimeoutCount == 0 {
-						timeout = min(2*timeout, maxHandshakeTimeout)
-					}
-				}
-				continue
-			}
-			if err := w.applyWelcome(candidate, welcome); err != nil {
-				session.stream.Close()
-				if errors.Is(err, context.Canceled) { // A preemption notice has ended the encoder's self-test.
-					return nil, nil
-				}
-				return nil, err
-			}
-			w.hasJoined = true
-			for _, other := range welcome.Others {
-				session.route.otherServers = append(session.route.otherServers, w.directory.locateServer(other))
-			}
-			return session, nil
+		session, welcome, failures := w.dialCandidates(ctx, append(w.directory.listCandidates(), w.directory.listFallbacks()...), &timeout)
+		if session != nil {
+			return session, welcome, nil
 		}
 		if err := findPermanentRefusal(failures); err != nil && !w.isAwaitingRestore(err) {
-			return nil, err
+			return nil, nil, err
 		}
 		if slices.ContainsFunc(failures, func(failure error) bool { return httpapi.GetErrorStatus(failure) == http.StatusForbidden }) {
 			w.encoder = nil // A quarantined worker checks its own pictures again before it returns.
@@ -84,7 +61,40 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 		backoff, timeout = min(2*backoff, maxJoinBackoff), min(2*timeout, maxHandshakeTimeout)
 		sleepUpTo(ctx, backoff)
 	}
-	return nil, nil
+	return nil, nil, nil
+}
+
+// dialCandidates returns the session of the first candidate that accepts the worker. It raises *timeout after repeated timeouts.
+func (w *Worker) dialCandidates(ctx context.Context, candidates []endpoint, timeout *time.Duration) (_ *session, _ *workerproto.Welcome, failures []error) {
+	timeoutCount := 0
+	for _, candidate := range candidates {
+		session, welcome, err := w.dialServer(ctx, candidate, *timeout)
+		if err == nil {
+			return session, welcome, nil
+		}
+		w.directory.markJoinFailed(candidate)
+		failures = append(failures, fmt.Errorf("join %s: %w", candidate.url, err))
+		if errors.Is(err, context.DeadlineExceeded) {
+			if timeoutCount++; timeoutCount%maxTimeoutCount == 0 {
+				*timeout = min(2**timeout, maxHandshakeTimeout)
+			}
+		}
+	}
+	return nil, nil, failures
+}
+
+// adoptSession makes a session the worker's own. The previous one must have ended.
+func (w *Worker) adoptSession(s *session, welcome *workerproto.Welcome) error {
+	if err := w.applyWelcome(s.dialed, welcome); err != nil {
+		s.stream.Close()
+		return err
+	}
+	w.hasJoined = true
+	for _, other := range welcome.Others {
+		s.route.otherServers = append(s.route.otherServers, w.directory.locateServer(other))
+	}
+	w.directory.selectSuccessor(s.route.otherServers, s.successorName)
+	return nil
 }
 
 // findPermanentRefusal returns a refusal of the token or the protocol version if every server that
@@ -155,7 +165,10 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 		endpoint:    endpoint{url: target.url, name: welcome.Self.Name},
 		probeServer: func(ctx context.Context, server endpoint) error { return w.probeServer(ctx, server, probeLimit) },
 	}
-	return &session{worker: w, stream: stream, route: joined, partStreams: map[job.StreamID]*partStream{}}, &welcome, nil
+	return &session{
+		worker: w, stream: stream, route: joined, partStreams: map[job.StreamID]*partStream{},
+		dialed: target, successorName: response.Header.Get(workerproto.SuccessorHeader),
+	}, &welcome, nil
 }
 
 func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) error {

@@ -213,7 +213,7 @@ func (w *Worker) uploadResults(ctx context.Context, a *attempt, results [][]byte
 			request.Header.Set(workerproto.SessionServerHeader, session.name)
 		}
 		manifest.SetHeaders(request.Header)
-		if isRepeated { // Most of these jobs are complete, and the cluster has just lost a link.
+		if isRepeated && size > maxDrainedInputSize { // Most of these jobs are complete, but a refusal closes the connection.
 			request.Header.Set("Expect", "100-continue")
 		}
 		upload := Upload{Server: server.name, Start: time.Now()}

@@ -7,6 +7,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -94,19 +95,34 @@ func (w *Worker) Run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}()
+	var current *session
+	var welcome *workerproto.Welcome
 	for {
-		session, err := w.join(ctx)
-		if session == nil {
+		if current == nil {
+			if current, welcome, err = w.join(ctx); current == nil {
+				return err
+			}
+		}
+		if err := w.adoptSession(current, welcome); errors.Is(err, context.Canceled) { // A preemption notice has ended the encoder's self-test.
+			return nil
+		} else if err != nil {
 			return err
 		}
-		err = session.run(ctx)
-		if ctx.Err() != nil {
+		previous := current
+		previous.start(ctx)
+		if current, welcome = previous.supervise(ctx); current == nil && ctx.Err() != nil {
 			return nil
 		}
-		if err != nil {
-			w.logger.Warn("session ended", "server", session.route.name, "error", err)
-			w.directory.markFailed(session.route.endpoint)
-			sleepUpTo(ctx, reconnectJitter)
+		w.directory.moveTarget = previous.moveTarget
+		// The connections to a server stay, since the worker may soon return. Those through a load balancer may lead to the failed one.
+		if !w.directory.isOwnURL(previous.route.endpoint) {
+			w.dataClient.CloseIdleConnections()
+		}
+		if cause := context.Cause(previous.route.ctx); cause != nil {
+			w.logger.Warn("session ended", "server", previous.route.name, "error", cause)
+			if w.directory.markFailed(previous.route.endpoint); current == nil {
+				sleepUpTo(ctx, reconnectJitter)
+			}
 		}
 	}
 }

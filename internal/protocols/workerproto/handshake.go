@@ -57,6 +57,8 @@ const (
 	SessionServerHeader = "Sparecast-Session-Server"
 	// UnreachableHeader names the server to which the worker was last moved, if it has repeatedly failed to join that.
 	UnreachableHeader = "Sparecast-Unreachable"
+	// SuccessorHeader, in the response, names the server that gets the worker after a drain or a failure of this one.
+	SuccessorHeader = "Sparecast-Successor"
 	// NewWorkerHeader is sent by a process that has never been assigned a job. It may be given a trial first.
 	NewWorkerHeader = "Sparecast-New-Worker"
 	// InstanceHeader holds a random hexadecimal number that distinguishes processes of the same name.

@@ -41,6 +41,7 @@ type Dispatcher struct {
 	receiver spool.Receiver // Has the incomplete uploads.
 	// firstResultBytes sums the sizes of the first results of the uploads in progress.
 	firstResultBytes atomic.Int64
+	joinCount        atomic.Uint64
 
 	trackerMutex sync.Mutex
 	tracker      *shedding.Tracker
@@ -159,7 +160,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.isStopped = true
-			d.releaseAllWorkers()
+			d.releaseWorkers(len(d.sessions))
 			return
 		}
 	}

@@ -36,6 +36,11 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set(workerproto.ProtocolHeader, strconv.Itoa(int(version)))
+	var successor cluster.Server
+	if others := view.ListEligible(view.Self); len(others) > 0 {
+		successor = others[d.joinCount.Add(1)%uint64(len(others))]
+		w.Header().Set(workerproto.SuccessorHeader, successor.Name)
+	}
 	connection, err := websocket.Accept(w, r, nil)
 	if err != nil {
 		return // Accept has sent the error response.
@@ -48,6 +53,7 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 	}
 	s := &session{
 		identity:      identity,
+		successor:     successor.ID,
 		joinToken:     httpapi.GetBearerToken(r),
 		stream:        workerproto.NewStream(connection, version, workerproto.MaxHeartbeatSize),
 		signer:        d.signer,

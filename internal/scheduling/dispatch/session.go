@@ -22,6 +22,7 @@ type session struct {
 	listedID        string // As in lending.Worker.
 	joinToken       string
 	unreachable     cluster.ServerID // As in scheduler.Worker.
+	successor       cluster.ServerID // See workerproto.SuccessorHeader.
 	isNew           bool             // The worker has sent workerproto.NewWorkerHeader.
 	stream          *workerproto.Stream
 	signer          *workerproto.Signer

@@ -25,6 +25,9 @@ const (
 	supervisionInterval = timing.Failure / 2
 	// reconnectDivisor bounds the share of the workers that reconnect for new encoder settings in one supervisionInterval.
 	reconnectDivisor = 100
+	// A drain releases its workers in drainStepCount steps, so that their joins leave CPU time for the handover of the shards.
+	// The last step precedes the end of a stop, which takes at least 1 s.
+	drainStepCount, drainStepInterval, minDrainStepSize = 8, timing.Poll, 32
 )
 
 // endReason is the label of sparecast_worker_sessions_ended_total.
@@ -44,16 +47,26 @@ const (
 func (d *Dispatcher) superviseSessions(ctx context.Context) {
 	ticker := time.NewTicker(supervisionInterval)
 	defer ticker.Stop()
-	for {
+	for stepSize := 0; ; {
 		view, viewChanged := d.options.Membership.GetView()
-		if checkAvailability(view) != nil {
-			d.mutex.Lock()
-			d.releaseAllWorkers()
-			d.mutex.Unlock()
+		var nextStep <-chan time.Time
+		d.mutex.Lock()
+		switch {
+		case checkAvailability(view) == nil:
+			stepSize = 0
+		case canMoveWorkers(view):
+			stepSize = max(stepSize, minDrainStepSize, 1+len(d.sessions)/drainStepCount)
+			if d.releaseWorkers(stepSize); len(d.sessions) > 0 {
+				nextStep = time.After(drainStepInterval)
+			}
+		default:
+			d.releaseWorkers(len(d.sessions))
 		}
+		d.mutex.Unlock()
 		select {
 		case <-ticker.C:
 			d.closeUnauthorizedSessions(ctx, d.closeStaleSessions())
+		case <-nextStep:
 		case <-viewChanged:
 		case <-ctx.Done():
 			return
@@ -114,17 +127,27 @@ func (d *Dispatcher) closeUnauthorizedSessions(ctx context.Context, tokens map[s
 	}
 }
 
+// canMoveWorkers is false without a quorum, because the view is outdated. It is false on a slow server too: after a move
+// a worker's transfers would continue through that server's links, and after a close it repeats them through another.
+func canMoveWorkers(view *cluster.View) bool {
+	return view.HasQuorum && !view.GetSelf().IsSlow() && len(view.ListEligible(view.Self)) > 0
+}
+
 // The methods below require the mutex.
 
-// releaseAllWorkers spreads the workers over the other servers. Without a quorum the view is
-// outdated, so each worker chooses for itself. So it does on a slow server: after a move its transfers
-// would continue through that server's links, and after a close it repeats them through another.
-func (d *Dispatcher) releaseAllWorkers() {
+// releaseWorkers moves up to maxCount workers to their successors, or else spreads them over the other servers.
+// Unless canMoveWorkers, each chooses for itself.
+func (d *Dispatcher) releaseWorkers(maxCount int) {
 	view, _ := d.options.Membership.GetView()
-	others := view.ListEligible(view.Self)
+	others, canMove := view.ListEligible(view.Self), canMoveWorkers(view)
 	for _, s := range d.sessions {
-		var target cluster.Server
-		if view.HasQuorum && !view.GetSelf().IsSlow() && len(others) > 0 {
+		if maxCount--; maxCount < 0 {
+			return
+		}
+		target, _ := view.FindServer(s.successor)
+		if !canMove {
+			target = cluster.Server{}
+		} else if !target.IsEligible() {
 			target = others[len(d.sessions)%len(others)]
 		}
 		d.moveWorker(s, target, endReasonReleased)
