@@ -380,6 +380,16 @@ paths:
       - {$ref: "#/components/parameters/channel"}
       - {$ref: "#/components/parameters/broadcast"}
       - {name: index, in: path, required: true, description: Counts from 0., schema: {type: string, pattern: '^[0-9]+(\.ts)?$'}}
+    head:
+      operationId: queryHedge
+      tags: [ingest]
+      summary: Ask whether a second upload of a slow segment is useful
+      description: Unlike a refused upload with `Sparecast-Hedge`, a refusal keeps the connection. The answer takes 0.5 s, unless a server has failed and no other has an upload of the segment.
+      security: [{streamKey: []}]
+      responses:
+        "204": {description: "Upload the segment, without `Sparecast-Hedge`."}
+        "503": {description: The server is congested.}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putSegment
       tags: [ingest]

@@ -460,3 +460,13 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | `operations.test.js` | As strict. It waits for any worker instead of the second, and a new case counts all eleven. |
 | `TestReadDuringARemovalLeavesNoFile`, `TestQuotaLeavesRoomForAnIndex`, `TestStalledDownloadBlocksNoOther`, the bucket's contract, `alerts_test.yaml`, `edge_test.go`, `balancer_test.go`, `openapi_test.go`, `silence_test.go`, `playbacktoken_test.go` | As strict |
 | `TestRecordingContinuesUnderAnotherIDAfterARecovery` (`simulateRecovery`), `TestUnmountedArchiveTakesNoFileAndDeniesNone`, `session_test.go`, `renditions_test.go`, `publishers_test.go`, `usage_test.go`, `problems_test.go`, `sandbox_test.go`, `upgrade_test.go`, the dashboard's `history_test.go`, the thumbnails' `store_test.go`, FFmpeg's `parts_test.go`, dispatch's `stream_test.go`, and `cluster.go` and `archive_test.go` of `test/virtual` | As strict: only setup, helpers or layout changed. |
+
+## Hedges that begin with a query
+
+[The decision](failover-delay.md). These still need a second reader.
+
+| Test | Change |
+| --- | --- |
+| `fakeCluster` in `push` | It answers the query with 405, like release 0.4, unless the server is paused. |
+| `TestStalledAttemptsTimeOutAndAreRepeated` | The second attempt starts at 0.5 s instead of 1 s, with its query. It still ends at 11 s. |
+| `TestRefusedHedgesBackOff` | Exact times of a new policy. A refusal no longer postpones the next segment's hedge, which only saved handshakes. `TestRefusedAndAbandonedHedgesKeepTheirConnection` counts those. |

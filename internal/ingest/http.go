@@ -27,6 +27,7 @@ const (
 // RegisterRoutes registers the routes under /v1/ingest/. They need http.ResponseController's deadlines.
 func (s *Service) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("PUT /v1/ingest/{channel}/{broadcast}/{index}", s.newHandler(protocolNumbered, s.putSegment))
+	router.HandleFunc("HEAD /v1/ingest/{channel}/{broadcast}/{index}", s.newHandler(protocolNumbered, s.queryHedge))
 	router.HandleFunc("DELETE /v1/ingest/{channel}/{broadcast}", s.newHandler(protocolNumbered, s.deleteBroadcast))
 	router.HandleFunc("GET /v1/ingest/{channel}", s.newHandler(protocolNumbered, s.getTimeline))
 	router.HandleFunc("POST /v1/ingest/{channel}", s.newHandler(protocolMPEGTS, s.postStream))

@@ -96,6 +96,9 @@ type Options struct {
 	IsDraining func() bool
 	// RefusesHedges, if set, reports whether a hedged upload of the segment would only add to a congestion.
 	RefusesHedges func(context.Context, SegmentID) bool
+	// WaitUntilOrphaned, if set, reports whether an upload of the segment can only be on a failed server. It may wait
+	// for a failure until ctx ends.
+	WaitUntilOrphaned func(context.Context, SegmentID) bool
 	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.
 	WaitForCore func(isStart bool)
 	// DerivePassphrase, if set, returns the passphrase of a channel's encrypted SRT callers.

@@ -65,9 +65,10 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	}
 	u.maxBitrate = p.channel.MaxBitrate
 	id := SegmentID{p.channel.ID, u.source.Index}
-	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges(r.Context(), id) {
-		s.reportLateUpload(p.channel.ID, &u.source)
-		return errCongested
+	if r.Header.Get(httpapi.HedgeHeader) == "true" {
+		if err := s.admitHedge(r.Context(), id, &u.source); err != nil {
+			return err
+		}
 	}
 	s.pending.addRequests(id, 1)
 	defer s.pending.addRequests(id, -1)
@@ -129,6 +130,33 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	return nil
 }
 
+// queryHedge answers whether a hedge of the segment would be accepted.
+func (s *Service) queryHedge(w http.ResponseWriter, r *http.Request, p publisher) error {
+	source, err := parseSegmentPath(r)
+	if err != nil {
+		return newInputError(err)
+	}
+	id := SegmentID{p.channel.ID, source.Index}
+	ctx, cancel := context.WithDeadline(r.Context(), p.arrivedAt.Add(httpapi.MaxHedgeQueryWait))
+	defer cancel()
+	if s.options.WaitUntilOrphaned == nil || !s.options.WaitUntilOrphaned(ctx, id) {
+		<-ctx.Done()
+		if err := s.admitHedge(r.Context(), id, &source); err != nil {
+			return err
+		}
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (s *Service) admitHedge(ctx context.Context, id SegmentID, source *timeline.Source) error {
+	if s.options.RefusesHedges != nil && s.options.RefusesHedges(ctx, id) {
+		s.reportLateUpload(id.Channel, source)
+		return errCongested
+	}
+	return nil
+}
+
 // commitUpload commits a whole segment that is stored. verdict is the result of checkTurn, if it is the first.
 func (s *Service) commitUpload(ctx context.Context, r *http.Request, p publisher, u *upload, verdict timeline.Verdict) (timeline.Receipt, error) {
 	if u.source.Index == 0 {
@@ -167,17 +195,21 @@ func (s *Service) receiveUpload(w http.ResponseWriter, r *http.Request, id chann
 	return store(body)
 }
 
-func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
-	u.source.Broadcast = r.PathValue("broadcast")
-	if err := channel.ValidateName("broadcast", u.source.Broadcast); err != nil {
-		return upload{}, err
-	}
+// parseSegmentPath returns a source with only Broadcast and Index.
+func parseSegmentPath(r *http.Request) (source timeline.Source, err error) {
 	index, err := strconv.ParseUint(strings.TrimSuffix(r.PathValue("index"), ".ts"), 10, 62)
 	if err != nil {
-		return upload{}, fmt.Errorf("index %.40q is not a non-negative integer", r.PathValue("index"))
+		err = fmt.Errorf("index %.40q is not a non-negative integer", r.PathValue("index"))
 	}
-	u.source.Index = int64(index)
-	if text := r.Header.Get(httpapi.StartRevisionHeader); text != "" && index == 0 {
+	source.Broadcast, source.Index = r.PathValue("broadcast"), int64(index)
+	return source, cmp.Or(channel.ValidateName("broadcast", source.Broadcast), err)
+}
+
+func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
+	if u.source, err = parseSegmentPath(r); err != nil {
+		return upload{}, err
+	}
+	if text := r.Header.Get(httpapi.StartRevisionHeader); text != "" && u.source.Index == 0 {
 		revision, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
 			return upload{}, fmt.Errorf("header %s %.40q is not a non-negative integer", httpapi.StartRevisionHeader, text)

@@ -16,6 +16,8 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -24,6 +26,7 @@ const (
 	maxResponseSize = 16 << 10
 	// watchdogInterval is how often a running attempt's socket is checked for progress.
 	watchdogInterval = progressTimeout / 10
+	lingerTimeout    = media.TargetDuration
 )
 
 // Attempt records one request to one server.
@@ -44,6 +47,8 @@ type Attempt struct {
 
 	serverIndex  int
 	isHedge      bool
+	needsQuery   bool // See queryHedge.
+	isUnsent     bool // Another attempt was answered during the query.
 	serverWeight float64
 	timeline     timelineFields
 }
@@ -90,26 +95,90 @@ type responseFields struct {
 	serverWeight float64 // From the response's header.
 }
 
+// runAttempt returns the outcome of one attempt, at the latest when answered is closed. Canceling an HTTP/1.1 request
+// closes its connection, so one that only awaits its response then continues for lingerTimeout, or until ctx ends.
+func (p *Publisher) runAttempt(ctx context.Context, cancel context.CancelFunc, answered <-chan struct{}, r request, body *bodyReader, attempt Attempt) Attempt {
+	outcomes := make(chan Attempt, 1)
+	go func() {
+		defer cancel()
+		outcomes <- p.sendAttempt(ctx, r, body, attempt)
+	}()
+	select {
+	case outcome := <-outcomes:
+		return outcome
+	case <-answered:
+	}
+	isDelivered := body.getDeliveredSize() == body.size
+	attempt.StartTime, attempt.UploadEndTime = body.detach()
+	if attempt.isUnsent = attempt.StartTime.IsZero(); !attempt.isUnsent && (!isDelivered || len(outcomes) > 0) {
+		cancel()
+		return <-outcomes
+	}
+	time.AfterFunc(lingerTimeout, cancel)
+	attempt.EndTime, attempt.Err = time.Now(), context.Canceled
+	return attempt
+}
+
 // sendAttempt performs one attempt and fills in its outcome.
 func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader, attempt Attempt) Attempt {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body.startWatchdog(func() { cancel(fmt.Errorf("no progress for %v", attemptTimeout)) })
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: body.recordConn})
-	attempt.StartTime = time.Now()
 	fields := responseFields{serverWeight: 1}
-	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
+	isMarked := attempt.isHedge
+	if attempt.needsQuery {
+		body.postponeProgress(httpapi.MaxHedgeQueryWait)
+		attempt.Status, attempt.Err = p.queryHedge(ctx, attempt.Server, r)
+		isMarked = attempt.Status != http.StatusNoContent
+	}
+	if attempt.Err == nil && body.beginRequest() {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: body.recordConn})
+		attempt.Status, attempt.Err = p.sendRequest(ctx, attempt.Server, isMarked, r, body, &fields)
+	}
 	attempt.timeline, attempt.serverWeight = fields.timelineFields, fields.serverWeight
 	if fields.Sequence != nil {
 		attempt.Sequence = *fields.Sequence
 	}
-	attempt.UploadEndTime = body.detach()
+	if attempt.StartTime, attempt.UploadEndTime = body.detach(); attempt.StartTime.IsZero() {
+		attempt.StartTime = body.startTime
+	}
 	attempt.EndTime = time.Now()
 	return attempt
 }
 
-func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request, body *bodyReader, fields *responseFields) (status int, err error) {
-	server := attempt.Server
+// queryHedge asks whether server accepts a hedge of r. Unlike a refused upload, that leaves the connection usable.
+// The answer is 204 as soon as the other attempts are known to be on failed servers, and otherwise comes after
+// httpapi.MaxHedgeQueryWait. With any other status and no error, the upload itself must ask, as on release 0.4.
+func (p *Publisher) queryHedge(ctx context.Context, server string, r request) (status int, err error) {
+	startTime := time.Now()
+	status, err = p.sendWithoutBody(ctx, http.MethodHead, server, r.path)
+	switch {
+	case err != nil || status == http.StatusNoContent:
+		return status, err
+	case status == http.StatusServiceUnavailable:
+		return status, fmt.Errorf("%s has refused a hedge", server)
+	}
+	monotonic.Sleep(ctx, httpapi.MaxHedgeQueryWait-time.Since(startTime))
+	return status, ctx.Err()
+}
+
+// sendWithoutBody returns the status of a request, and discards the response.
+func (p *Publisher) sendWithoutBody(ctx context.Context, method, server, path string) (status int, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(server, "/")+path, nil)
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Authorization", "Bearer "+p.options.StreamKey)
+	response, err := p.options.HTTPClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, maxResponseSize))
+	return response.StatusCode, err
+}
+
+func (p *Publisher) sendRequest(ctx context.Context, server string, isHedge bool, r request, body *bodyReader, fields *responseFields) (status int, err error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, strings.TrimSuffix(server, "/")+r.path, nil)
 	if err != nil {
 		return 0, err
@@ -121,10 +190,10 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 	if r.startRevision != "" {
 		httpRequest.Header.Set(httpapi.StartRevisionHeader, r.startRevision)
 	}
-	if attempt.isHedge {
+	if isHedge {
 		httpRequest.Header.Set(httpapi.HedgeHeader, "true")
 	}
-	if attempt.isHedge || r.isStandby {
+	if isHedge || r.isStandby {
 		httpRequest.Header.Set("Expect", "100-continue")
 	}
 	if len(r.body) > 0 {
@@ -172,9 +241,10 @@ type bodyReader struct {
 	mutex        sync.Mutex
 	remaining    []byte
 	isDetached   bool
+	requestTime  time.Time // Zero before beginRequest.
 	progressTime time.Time
 	endTime      time.Time
-	watchdog     *time.Timer
+	watchdog     *time.Timer // Nil before startWatchdog.
 
 	conn           net.Conn
 	deliveredCount uint32 // Packets.
@@ -200,6 +270,23 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 		b.endTime = b.progressTime
 	}
 	return count, nil
+}
+
+// postponeProgress exempts the next duration from the idle time.
+func (b *bodyReader) postponeProgress(duration time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.progressTime = time.Now().Add(duration)
+}
+
+// beginRequest reports whether the request may be sent, which is until detach.
+func (b *bodyReader) beginRequest() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isDetached {
+		b.requestTime, b.progressTime = time.Now(), time.Now()
+	}
+	return !b.isDetached
 }
 
 func (b *bodyReader) recordConn(info httptrace.GotConnInfo) {
@@ -239,19 +326,24 @@ func (b *bodyReader) startWatchdog(onTimeout func()) {
 	b.watchdog = time.AfterFunc(watchdogInterval, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
+		if b.isDetached {
+			return
+		}
 		if b.pollSocket(); time.Since(b.progressTime) >= attemptTimeout {
 			onTimeout()
-		} else if !b.isDetached {
+		} else {
 			b.watchdog.Reset(watchdogInterval)
 		}
 	})
 }
 
-// detach makes further reads fail and returns the time at which the last byte was read.
-func (b *bodyReader) detach() time.Time {
+// detach makes further reads fail and returns the times of beginRequest and of the last byte's read, or zero times.
+func (b *bodyReader) detach() (requestTime, endTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.watchdog.Stop()
+	if b.watchdog != nil {
+		b.watchdog.Stop()
+	}
 	b.isDetached, b.remaining = true, nil
-	return b.endTime
+	return b.requestTime, b.endTime
 }

@@ -3,7 +3,6 @@ package push
 import (
 	"context"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -17,17 +16,12 @@ const noticeInterval = timing.Failover / 2
 
 // needsUploadNotice is false once the body is delivered: that server is congested rather than slow, and gets hedges.
 func (p *Publisher) needsUploadNotice(body *bodyReader, previousTime time.Time) bool {
-	return p.nextIndex > 0 && time.Since(previousTime) >= noticeInterval && time.Since(body.startTime) >= progressTimeout/2 && body.getDeliveredSize() < body.size
+	return p.nextIndex > 0 && time.Since(previousTime) >= noticeInterval && time.Since(body.startTime) >= 3*progressTimeout/4 && body.getDeliveredSize() < body.size
 }
 
 // sendUploadNotice ignores the outcome, since the next notice replaces a lost one.
 func (p *Publisher) sendUploadNotice(ctx context.Context, server string) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(server, "/")+"/v1/ingest/"+p.options.Channel+"?uploading="+p.options.Broadcast, nil)
-	if err != nil {
-		return
-	}
-	request.Header.Set("Authorization", "Bearer "+p.options.StreamKey)
-	if response, err := p.options.HTTPClient.Do(request); err == nil {
-		response.Body.Close()
-	}
+	ctx, cancel := context.WithTimeout(ctx, lingerTimeout)
+	defer cancel()
+	_, _ = p.sendWithoutBody(ctx, http.MethodGet, server, "/v1/ingest/"+p.options.Channel+"?uploading="+p.options.Broadcast)
 }

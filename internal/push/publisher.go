@@ -34,7 +34,8 @@ type Options struct {
 	Broadcast string
 	// IsTakeover replaces a live publisher. Otherwise the first segment is retried until that one has ended or missed a segment.
 	IsTakeover bool
-	// HTTPClient defaults to http.DefaultClient. With an ExpectContinueTimeout, a refused hedge sends no body.
+	// HTTPClient defaults to http.DefaultClient. It should keep an idle connection to each server.
+	// With an ExpectContinueTimeout, a refused hedge sends no body.
 	HTTPClient *http.Client
 	// OnAttempt, if set, receives every finished or canceled request, on the goroutine that called
 	// Publish or End and before that call returns.
@@ -125,8 +126,9 @@ type Publisher struct {
 	acceptsParts   atomic.Bool
 	serverIndex    int
 	latency        time.Duration // Of the attempt that was last answered.
-	// isCongested is set by a refused hedge, until a segment's latency is normal or another server saves it.
-	isCongested bool
+	// preconnectIndex is the server of the latest or next preconnection, which is due at preconnectTime.
+	preconnectIndex int
+	preconnectTime  time.Time
 	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
 	startRevision string
 	endTicks      *int64    // Of the latest timeline.

@@ -28,10 +28,13 @@ type fakeServer struct {
 	body   string
 }
 
-// fakeCluster is an http.RoundTripper over servers by host name.
+// fakeCluster is an http.RoundTripper over servers by host name. Like release 0.4, they have no route for a hedge's query.
 type fakeCluster map[string]fakeServer
 
 func (c fakeCluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodHead && c[r.URL.Host].delay < time.Hour { // A longer delay is a pause.
+		return &http.Response{StatusCode: http.StatusMethodNotAllowed, Body: http.NoBody}, nil
+	}
 	if r.Body != nil {
 		_, _ = io.Copy(io.Discard, r.Body)
 	}
@@ -127,7 +130,7 @@ func TestStalledAttemptsTimeOutAndAreRepeated(t *testing.T) {
 		_, err := broadcast.Publish(ctx, push.Segment{Data: []byte("bytes")})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Len(t, *log, 4)
-		require.Equal(t, []string{"PUT 0 a 0s-10s 0", "PUT 0 b 1s-11s 0"}, (*log)[:2])
+		require.Equal(t, []string{"PUT 0 a 0s-10s 0", "PUT 0 b 500ms-11s 0"}, (*log)[:2])
 	})
 }
 
@@ -212,7 +215,6 @@ func TestCongestedServersGetOneUploadUnlessTheFirstStaysSilent(t *testing.T) {
 	}
 }
 
-// Each refused hedge costs the server a TLS handshake.
 func TestRefusedHedgesBackOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := healthyServer
@@ -226,8 +228,9 @@ func TestRefusedHedgesBackOff(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.Equal(t, []string{
-			"PUT 0 b 1s-1s 503", "PUT 0 b 1.5s-1.5s 503", "PUT 0 b 2.5s-2.5s 503", "PUT 0 a 0s-2.8s 201",
-			"PUT 1 a 2.8s-5.6s 201", "PUT 2 a 5.6s-5.6s 201", "PUT 3 b 6.6s-6.6s 503", "PUT 3 a 5.6s-6.8s 201",
+			"PUT 0 b 1s-1s 503", "PUT 0 b 2s-2s 503", "PUT 0 a 0s-2.8s 201",
+			"PUT 1 b 3.8s-3.8s 503", "PUT 1 b 4.8s-4.8s 503", "PUT 1 a 2.8s-5.6s 201",
+			"PUT 2 a 5.6s-5.6s 201", "PUT 3 b 6.6s-6.6s 503", "PUT 3 a 5.6s-6.8s 201",
 		}, *log)
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
@@ -16,11 +17,10 @@ const (
 	// tried in parallel.
 	progressTimeout = time.Second
 	// For minHedgePeriod from the first attempt, or twice the previous segment's latency, such an
-	// attempt is marked as a hedge. A congested server refuses it, because it would be no faster.
+	// attempt is a hedge, which begins with a query. A congested server refuses it, because it would be no faster.
 	minHedgePeriod = 6 * time.Second
-	// A refused hedge closes its connection, so each repetition costs the congested server a TLS handshake. The
-	// delay doubles from minHedgeRetryDelay, and later segments wait up to maxCongestedTimeout for their first hedge.
-	minHedgeRetryDelay, maxCongestedTimeout = progressTimeout / 2, minHedgePeriod / 2
+	// minHedgeRetryDelay doubles with each refusal.
+	minHedgeRetryDelay = progressTimeout / 2
 	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
 	minRetryDelay  = 25 * time.Millisecond
@@ -41,9 +41,6 @@ func (p *Publisher) getProgressTimeout() time.Duration {
 	if p.options.Servers[0] == p.options.Servers[1] {
 		return max(progressTimeout, 2*p.latency)
 	}
-	if p.isCongested {
-		return min(max(progressTimeout, 2*p.latency), maxCongestedTimeout)
-	}
 	return progressTimeout
 }
 
@@ -52,18 +49,18 @@ func (p *Publisher) getProgressTimeout() time.Duration {
 // A stalled attempt is hedged, not canceled: if every acknowledgement took longer than
 // progressTimeout, canceling would never let one arrive. A server has at most one attempt at a time.
 func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attempt, error) {
-	ctx, cancel := context.WithCancel(parent)
+	answered := make(chan struct{})
 	serverCount := len(p.options.Servers)
 	results := make(chan Attempt, serverCount)
 	running := make(map[int]*bodyReader, 1) // By server index.
 	receive := func(attempt Attempt) {
 		delete(running, attempt.serverIndex)
-		if p.options.OnAttempt != nil {
+		if p.options.OnAttempt != nil && !attempt.isUnsent {
 			p.options.OnAttempt(attempt)
 		}
 	}
 	defer func() {
-		cancel()
+		close(answered)
 		for len(running) > 0 {
 			receive(<-results)
 		}
@@ -87,15 +84,21 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 		case <-timer.C:
 			p.trial.finishIfDue()
 			delay, hasProgress := progressTimeout, false
+			var queryLeadTime time.Duration
+			if len(r.body) > 0 && time.Now().Before(hedgePeriodEnd) {
+				queryLeadTime = httpapi.MaxHedgeQueryWait
+			}
 			if newest != nil {
-				if remaining := p.getProgressTimeout() - newest.getIdleTime(); remaining > 0 {
+				if remaining := p.getProgressTimeout() - queryLeadTime - newest.getIdleTime(); remaining > 0 {
 					delay, hasProgress = min(delay, remaining), true
 				}
+			} else if len(running) == 0 {
+				delay -= queryLeadTime
 			}
 			timer.Reset(delay)
 			if hasProgress && p.needsUploadNotice(newest, noticeTime) && running[nextServer] == nil {
 				noticeTime = time.Now()
-				go p.sendUploadNotice(ctx, p.options.Servers[nextServer])
+				go p.sendUploadNotice(parent, p.options.Servers[nextServer])
 			}
 			if len(running) == serverCount || hasProgress && !p.trial.isDue(newest) {
 				continue
@@ -104,7 +107,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				nextServer = (nextServer + 1) % serverCount
 			}
 			body := newBodyReader(r.body)
-			attemptContext, cancelAttempt := context.WithCancel(ctx)
+			attemptContext, cancelAttempt := context.WithCancel(parent)
 			if running[nextServer] = body; hasProgress {
 				p.trial = trial{body: body, original: newest, startSize: newest.getDeliveredSize(), startTime: time.Now(), cancel: cancelAttempt}
 			} else {
@@ -113,16 +116,14 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			attempt := Attempt{
 				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, IsOpen: r.isOpen, Number: attemptCount,
 				Server: p.options.Servers[nextServer], serverIndex: nextServer,
-				isHedge: hasProgress || len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
+				needsQuery: !hasProgress && len(running) > 1 && queryLeadTime > 0,
 			}
+			attempt.isHedge = hasProgress || attempt.needsQuery
 			sent := r
 			if sent.isStandby = r.method == http.MethodPut && p.nextIndex == 0 && !p.standbyTime.IsZero(); sent.isStandby && !p.options.IsTakeover {
 				sent.startRevision = "" // A standby also follows the broadcasts that begin while it waits.
 			}
-			go func() {
-				defer cancelAttempt()
-				results <- p.sendAttempt(attemptContext, sent, body, attempt)
-			}()
+			go func() { results <- p.runAttempt(attemptContext, cancelAttempt, answered, sent, body, attempt) }()
 			attemptCount++
 			nextServer = (nextServer + 1) % serverCount
 		case attempt := <-results:
@@ -130,15 +131,14 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			receive(attempt)
 			if _, isRefused := errors.AsType[*RefusedError](attempt.Err); isRefused || attempt.Err == nil {
 				p.latency = attempt.EndTime.Sub(attempt.StartTime)
-				p.isCongested = p.isCongested && attempt.Number == 0 && 2*p.latency > progressTimeout
 				p.selectNextServer(attempt)
+				p.preconnectIfDue(parent)
 				return attempt, attempt.Err
 			}
 			if parent.Err() == nil {
 				lastFailure = attempt.Err
 			}
 			isRefusedHedge := attempt.isHedge && attempt.Status == http.StatusServiceUnavailable && len(running) > 0
-			p.isCongested = p.isCongested || isRefusedHedge
 			if isNewest || len(running) == 0 {
 				newest = nil
 				switch {

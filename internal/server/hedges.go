@@ -22,23 +22,47 @@ func (s *server) filterPendingSegments(_ context.Context, ids []ingest.SegmentID
 	return s.ingest.FilterPending(ids), nil
 }
 
-// newHedgeFilter returns ingest.Options.RefusesHedges. A congested server still accepts a hedge whose first
-// attempt is on a failed or slow server, because that adds no load. A publisher behind a load balancer
-// cannot name that server, so all the others must confirm that they do not have the segment.
-func (s *server) newHedgeFilter() func(context.Context, ingest.SegmentID) bool {
-	queries := batch.NewGroup(timing.Poll, timing.Poll, s.queryPendingSegments)
-	return func(ctx context.Context, id ingest.SegmentID) bool {
-		view, _ := s.membership.GetView()
-		if !s.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers)) {
-			return false
-		}
-		hasFailedPeer := slices.ContainsFunc(view.Servers, func(server cluster.Server) bool { return !server.IsResponsive() })
-		if !hasFailedPeer || !view.GetSelf().IsResponsive() {
+// hedgeFilter decides on publishers' hedges.
+type hedgeFilter struct {
+	server  *server
+	queries *batch.Group[ingest.SegmentID, bool]
+}
+
+func (s *server) newHedgeFilter() hedgeFilter {
+	return hedgeFilter{s, batch.NewGroup(timing.Tick, timing.Poll, s.queryPendingSegments)}
+}
+
+// refusesHedges implements ingest.Options.RefusesHedges. A congested server still accepts the hedge of an orphaned
+// upload, because that adds no load.
+func (f hedgeFilter) refusesHedges(ctx context.Context, id ingest.SegmentID) bool {
+	view, _ := f.server.membership.GetView()
+	return f.server.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers)) && !f.isOrphaned(ctx, view, id)
+}
+
+// waitUntilOrphaned implements ingest.Options.WaitUntilOrphaned.
+func (f hedgeFilter) waitUntilOrphaned(ctx context.Context, id ingest.SegmentID) bool {
+	for {
+		view, viewChanged := f.server.membership.GetView()
+		if f.isOrphaned(ctx, view, id) {
 			return true
 		}
-		isPending, err := queries.Do(ctx, id)
-		return isPending || err != nil
+		select {
+		case <-viewChanged:
+		case <-ctx.Done():
+			return false
+		}
 	}
+}
+
+// isOrphaned reports whether the first attempt is on a failed or slow server. A publisher behind a load balancer
+// cannot name that server, so all the others must confirm that they do not have the segment.
+func (f hedgeFilter) isOrphaned(ctx context.Context, view *cluster.View, id ingest.SegmentID) bool {
+	hasFailedPeer := slices.ContainsFunc(view.Servers, func(server cluster.Server) bool { return !server.IsResponsive() })
+	if !hasFailedPeer || !view.GetSelf().IsResponsive() {
+		return false
+	}
+	isPending, err := f.queries.Do(ctx, id)
+	return !isPending && err == nil
 }
 
 // updateCPUShortage sets lacksCPUTime once requests queue for the cores, or already when a survivor has no headroom. Workers' hedges,

@@ -31,12 +31,14 @@ type partReader struct {
 }
 
 func (s *server) buildIngest() (err error) {
+	hedges := s.newHedgeFilter()
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
 		DerivePassphrase: s.deriveSRTPassphrase, GetLatencyMode: s.getLatencyMode, PartReader: partReader{s.router, s.replica},
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
-		GetRevision: s.membership.GetRevision, AdvanceRevision: s.shards.AdvanceRevision, RefusesHedges: s.newHedgeFilter(),
+		GetRevision: s.membership.GetRevision, AdvanceRevision: s.shards.AdvanceRevision,
+		RefusesHedges: hedges.refusesHedges, WaitUntilOrphaned: hedges.waitUntilOrphaned,
 		WaitForCore: s.waitForCore, OnRefusal: s.reporter.RecordRefusal,
 		IsIsolated: s.isCutOff, IsDraining: s.drain.isActive, Logger: s.logger, Registerer: s.metrics,
 	})

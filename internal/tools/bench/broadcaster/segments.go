@@ -58,7 +58,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 		IsTakeover: true, // A scenario starts a broadcast only after the channel's previous publisher has exited.
 		// A transport with its own dialer uses HTTP/1.1.
 		HTTPClient: &http.Client{Transport: &http.Transport{
-			DialContext: network.DialContext, TLSClientConfig: options.TLSConfig.Clone(), DisableCompression: true, MaxIdleConns: 1,
+			DialContext: network.DialContext, TLSClientConfig: options.TLSConfig.Clone(), DisableCompression: true, MaxIdleConns: 2,
 			ExpectContinueTimeout: time.Second,
 		}},
 	})
@@ -75,8 +75,10 @@ func (s *segmentSender) sendSegment(ctx context.Context, endTime time.Duration) 
 	if !s.options.Clock.SleepUntil(ctx, startTime) {
 		return ctx.Err()
 	}
+	if s.abandonSegment != nil { // The publisher's requests may outlast their segment, to keep their connections.
+		s.abandonSegment(nil)
+	}
 	ctx, s.abandonSegment = context.WithCancelCause(ctx)
-	defer s.abandonSegment(nil)
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
 	segment := s.source.GenerateSegment(*buffer, index)

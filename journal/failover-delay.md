@@ -1,0 +1,1 @@
+# The delay of a source through a failure
