@@ -45,6 +45,9 @@ type attempt struct {
 	isCheck bool
 	// isFirstTry is set if no loss or long wait had shortened the time for the attempt.
 	isFirstTry bool
+	// hasSpeedChange is set if the worker's speed changed during the attempt, whose duration then measures nothing.
+	hasSpeedChange bool
+	paceDeviation  float64 // The largest; see paceNoise.
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
 	meterStart  meterReading

@@ -30,6 +30,7 @@ type capacityMeter struct {
 	lostSeconds    float64
 	endedAt        time.Duration // Of the latest attempt.
 	deliveredSpeed float64       // Per slot.
+	peakSpeed      float64       // The highest deliveredSpeed.
 	// provenSlotCount is the most slots that were occupied at a delivery.
 	provenSlotCount int
 }
@@ -69,7 +70,16 @@ func (w *worker) addMeterSample(now time.Duration, acceptedWork, slotSeconds flo
 	}
 	m.deliveredSpeed = m.work / max(m.slotSeconds-transferAllowance, m.slotSeconds/3)
 	if acceptedWork > 0 {
+		m.peakSpeed = max(m.peakSpeed, m.deliveredSpeed)
 		m.provenSlotCount = max(m.provenSlotCount, w.countOccupiedSlots())
+	}
+}
+
+// scale follows a change of the worker's speed, up to the speed that it has proven before.
+func (m *capacityMeter) scale(factor float64) {
+	if m.deliveredSpeed > 0 {
+		factor = min(factor, m.peakSpeed/m.deliveredSpeed)
+		m.work, m.deliveredSpeed = factor*m.work, factor*m.deliveredSpeed
 	}
 }
 

@@ -5,7 +5,8 @@ import (
 )
 
 const (
-	// agingCost is the share of extra work that is worth spending to serve a deadline that is one second earlier.
+	// agingCost is the share of extra work that is worth spending to serve a segment that has waited one second longer.
+	// By deadline, the fast workers would take the small sources, which have no extension.
 	agingCost = 0.1
 	// omissionCost is the share of extra work that stands for leaving a job out of its bundle, which decodes it again or loses it.
 	omissionCost = 0.3
@@ -15,12 +16,10 @@ const (
 // a slow worker finishes some without waste, and has to cut others between keyframes (journal/uneven-pools.md).
 // It leaves the workers that choose nothing to the pass by deadline.
 func (s *Scheduler) chooseSegments() {
-	b := &s.budgets.planned
-	// Unmeasured workers go first, until one chooses nothing. Half of the budget is kept for the pass by deadline.
-	for firstBucket := probeBucket; s.hasBacklog() && s.available.workerCount > 0 && b.refill(s.now) && b.steps > stepsPerTick/2; {
-		w, previousCount := s.available.findFirstWorker(firstBucket), s.sizingCount
-		g, sized := s.chooseSegment(w, b)
-		b.spendSteps(sizingSteps * (s.sizingCount - previousCount))
+	// Unmeasured workers go first, until one chooses nothing.
+	for firstBucket := probeBucket; s.hasBacklog() && s.available.workerCount > 0; {
+		w := s.available.findFirstWorker(firstBucket)
+		g, sized := s.chooseSegment(w)
 		switch {
 		case g != nil:
 			s.startAttempt(g, sized, w)
@@ -34,10 +33,10 @@ func (s *Scheduler) chooseSegments() {
 
 // chooseSegment returns the candidate with the least waste on w, or nil. Half of the candidates have the earliest
 // deadlines, and the others are spread over the queue. A retry at its head gets the fastest worker instead.
-func (s *Scheduler) chooseSegment(w *worker, b *budget) (best *segment, bestAssignment assignment) {
+func (s *Scheduler) chooseSegment(w *worker) (best *segment, bestAssignment assignment) {
 	leastCost, current, stride := math.Inf(1), s.describeOffer(), 1
 	for index, remainingCount := 0, s.tuning.ChoiceCount; index < len(s.queue) && remainingCount > 0; index += stride {
-		b.spendSteps(visitSteps)
+		s.stepCount += visitSteps
 		g := s.queue[index]
 		jobs := g.pending &^ g.deferred
 		if g.mismatch.excludesJobs(jobs, current, s.now) || !s.canAttempt(g, w) {
@@ -53,7 +52,7 @@ func (s *Scheduler) chooseSegment(w *worker, b *budget) (best *segment, bestAssi
 		if g.hasLostPart && best == nil {
 			return nil, assignment{}
 		}
-		cost := sized.wasteShare + agingCost*(g.deadline-s.now).Seconds()
+		cost := sized.wasteShare - agingCost*(s.now-g.addedAt).Seconds()
 		if sized.Renditions != s.findMissingRun(g, jobs).Renditions {
 			cost += omissionCost
 		}

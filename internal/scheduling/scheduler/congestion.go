@@ -41,7 +41,7 @@ func (s *Scheduler) reviewCongestion() {
 		}
 		busyWorkerCount, lateWorkerCount = busyWorkerCount+1, lateWorkerCount+min(1, lateAttemptCount-previousCount)
 	}
-	if s.tuning.BoundedMatching && lateAttemptCount >= minCongestedCount && float64(lateWorkerCount) > minCongestedShare*float64(busyWorkerCount) {
+	if lateAttemptCount >= minCongestedCount && float64(lateWorkerCount) > minCongestedShare*float64(busyWorkerCount) {
 		s.congestedUntil = s.now + congestionHold
 	}
 }

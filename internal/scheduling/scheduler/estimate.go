@@ -25,6 +25,13 @@ func (s *Scheduler) getWork(a *attempt) float64 {
 
 func (s *Scheduler) recordEncode(a *attempt) {
 	w, content, seconds := a.worker, a.segment.content, a.encodeTime.Seconds()
+	if w.isMeasured() && seconds > 3*s.heartbeatInterval.Seconds() {
+		w.pool.paceNoise.addSample(a.paceDeviation)
+	}
+	if a.hasSpeedChange {
+		w.lastSample = encodeSample{}
+		return
+	}
 	if s.tuning.CostLearning {
 		s.learnEncode(w, content, &encodeSample{usage: a.usage, seconds: seconds * speedups[a.threads] * a.share / content.factor}, seconds)
 	}
@@ -53,11 +60,12 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 		return
 	}
 	slotWork := a.work * float64(a.threads)
-	w.meterAttempt(s.now, a, slotWork)
+	if !a.hasSpeedChange {
+		w.meterAttempt(s.now, a, slotWork)
+	}
 	// Retries and late starts need extra slices, but say nothing about the capacity for new segments.
 	if a.Renditions&^g.open == 0 && a.isFirstTry {
-		s.model.usefulWork += s.model.estimateUsefulWork(g, a.Renditions, a.Slice)
-		s.model.spentWork += slotWork * a.share
+		s.model.learnEfficiency(s.model.estimateUsefulWork(g, a.Renditions, a.Slice), slotWork*a.share)
 	}
 	w.uploadTime = smoothDelay(w.uploadTime, s.now-a.endsAt)
 	s.recordProvenSpeed(a)
@@ -84,7 +92,7 @@ func (s *Scheduler) learnSlotSpeed(w *worker) {
 // multiply, until even the lowest rendition looked infeasible.
 func (s *Scheduler) recordLateAttempt(a *attempt) {
 	w := a.worker
-	if a.isInherited || a.hasOversizedSource() || w.liveness != responsive {
+	if a.isInherited || a.hasSpeedChange || a.hasOversizedSource() || w.liveness != responsive {
 		return
 	}
 	if !w.isMeasured() && a.phase == encoding && a.fraction > 0 { // It may never deliver, and neither may the next workers of its pool.

@@ -44,6 +44,7 @@ func (s *Scheduler) RecordHeartbeat(now time.Duration, id WorkerID, running []Pr
 			s.recordProgress(a, progress.Fraction)
 		}
 	}
+	s.reviewPace(w)
 	s.reviewAttempts(w)
 }
 

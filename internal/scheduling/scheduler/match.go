@@ -14,17 +14,15 @@ const maxCandidateCount = 3
 //  1. The lowest rendition alone, where it should wait no longer.
 //  2. The jobs that planQueue has not deferred, by earliest deadline, or in a backlog as chooseSegments decides.
 //  3. The deferred jobs, in case the plan was pessimistic, starting with those that have the most time.
-//
-// A pass that exhausts its budget continues at the next tick. The third waits for the second, whose workers it would take.
 func (s *Scheduler) matchJobs() {
 	if s.available.workerCount > 0 {
 		s.startProbes()
 	}
-	isComplete := s.matchSegments(&s.budgets.urgent, earliestFirst, s.selectUrgentJobs)
+	s.matchSegments(earliestFirst, s.selectUrgentJobs)
 	s.chooseSegments()
-	isComplete = s.matchSegments(&s.budgets.planned, earliestFirst, func(g *segment) job.RenditionSet { return ^g.deferred }) &&
-		s.matchSegments(&s.budgets.deferred, latestFirst, s.selectDeferredJobs) && isComplete
-	s.needsMatch = !isComplete
+	s.matchSegments(earliestFirst, func(g *segment) job.RenditionSet { return ^g.deferred })
+	s.matchSegments(latestFirst, s.selectDeferredJobs)
+	s.needsMatch = false
 }
 
 // selectUrgentJobs returns the lowest rendition if its deadline is near, or if no speed is known yet. If a second decode is cheaper
@@ -53,39 +51,26 @@ const (
 	latestFirst   direction = -1
 )
 
-// matchSegments is one pass. It returns false if it has exhausted the budget.
-func (s *Scheduler) matchSegments(b *budget, step direction, selectJobs func(*segment) job.RenditionSet) bool {
-	if s.available.workerCount == 0 || len(s.queue) == 0 {
-		return true
-	}
-	if !b.refill(s.now) && s.tuning.BoundedMatching {
-		return false
-	}
-	index, current, hasSized := 0, s.describeOffer(), false
+// matchSegments is one pass.
+func (s *Scheduler) matchSegments(step direction, selectJobs func(*segment) job.RenditionSet) {
+	index, current := 0, s.describeOffer()
 	if step == latestFirst {
 		index = len(s.queue) - 1
 	}
 	for index >= 0 && index < len(s.queue) && s.available.workerCount > 0 {
 		g := s.queue[index]
-		b.spendSteps(visitSteps)
+		s.stepCount += visitSteps
 		for jobs := g.pending & selectJobs(g); s.available.workerCount > 0 && !g.mismatch.excludesJobs(jobs, current, s.now); jobs = g.pending & selectJobs(g) {
-			if b.isExhausted() && hasSized && s.tuning.BoundedMatching { // One sizing is certain, however many steps the visits took.
-				return false
-			}
-			hasSized = true
-			previousCount := s.sizingCount
 			if s.assignFastestWorker(g, jobs) {
 				current = s.describeOffer()
 			} else {
 				s.recordMismatch(g, jobs, current)
 			}
-			b.spendSteps(sizingSteps * max(1, s.sizingCount-previousCount))
 		}
 		if g.pending != 0 || step == latestFirst { // Otherwise its successor has taken its index.
 			index += int(step)
 		}
 	}
-	return true
 }
 
 // assignFastestWorker prefers fast workers, because they need the fewest slices. A worker whose speed

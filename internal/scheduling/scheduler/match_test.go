@@ -255,12 +255,12 @@ func newUnplaceableFixture(t *testing.T, segmentCount int) *fixture {
 }
 
 func TestStepsPerSecondDoNotGrowWithTheBacklog(t *testing.T) {
-	const budgetCount, ticksPerSecond = 4, int(time.Second / TickInterval)
+	const maxStepsPerSecond = 13_107_200
 	for _, segmentCount := range []int{1_000, 10_000, 100_000} {
 		f := newUnplaceableFixture(t, segmentCount)
 		previousCount := f.CountSteps()
 		f.advance(2 * time.Second)
-		require.Less(t, (f.CountSteps()-previousCount)/2, budgetCount*ticksPerSecond*stepsPerTick, "%d segments", segmentCount)
+		require.Less(t, (f.CountSteps()-previousCount)/2, maxStepsPerSecond, "%d segments", segmentCount)
 	}
 }
 

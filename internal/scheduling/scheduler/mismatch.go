@@ -10,6 +10,12 @@ import (
 // behind it drift, so it has to end; this way the server repeats 1,000 a second, however many segments wait.
 const rematchDelay = time.Millisecond
 
+// lowestRematchFactor multiplies that rate for the lowest rendition alone.
+const lowestRematchFactor = 8
+
+// minOfferGain is the number of buckets, together about 9% of speed, by which an offer must exceed one that has failed.
+const minOfferGain = 4
+
 // offer summarizes the available workers.
 type offer struct {
 	// measuredBucket is that of the fastest measured worker, or leavingBucket.
@@ -45,9 +51,13 @@ func (s *Scheduler) describeOffer() offer {
 	return o
 }
 
+func (o offer) isBetterThan(other offer) bool {
+	return o.measuredBucket >= other.measuredBucket+minOfferGain || o.bucket >= other.bucket+minOfferGain || other.hasBacklog && !o.hasBacklog
+}
+
 // excludesJobs reports whether sizing the jobs for the current offer would fail again.
 func (m *mismatch) excludesJobs(jobs job.RenditionSet, current offer, now time.Duration) bool {
-	if m.jobs != 0 && (now >= m.endsAt || current.measuredBucket > m.offer.measuredBucket || current.bucket > m.offer.bucket || m.offer.hasBacklog && !current.hasBacklog) {
+	if m.jobs != 0 && (now >= m.endsAt || current.isBetterThan(m.offer)) {
 		m.jobs = 0
 	}
 	return jobs&^m.jobs == 0
@@ -56,10 +66,7 @@ func (m *mismatch) excludesJobs(jobs job.RenditionSet, current offer, now time.D
 func (s *Scheduler) recordMismatch(g *segment, jobs job.RenditionSet, current offer) {
 	delay := time.Duration(len(s.queue)) * rematchDelay
 	if jobs == job.LowestRendition {
-		delay = min(delay, s.heartbeatInterval)
-	}
-	if !s.tuning.BoundedMatching {
-		delay = min(delay, sweepInterval)
+		delay = min(delay, max(s.heartbeatInterval, delay/lowestRematchFactor))
 	}
 	if g.mismatch.jobs == 0 {
 		g.mismatch.endsAt = s.now + delay

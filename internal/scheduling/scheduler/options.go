@@ -59,9 +59,6 @@ type Tuning struct {
 	Hedging bool `yaml:"hedging"`
 	// Preemption cancels a higher rendition when the lowest would otherwise miss its deadline.
 	Preemption bool `yaml:"preemption"`
-	// BoundedMatching limits the CPU time of a backlog. Without it, a segment that finds no worker is sized
-	// again in each sweep, and a congestion causes hedges and shorter slices.
-	BoundedMatching bool `yaml:"bounded_matching"`
 	// SlotMemory is the bytes that the streams of a worker may hold for each slot. 0 is for an encoder that holds no frames.
 	SlotMemory int `yaml:"slot_memory"`
 	// CostLearning learns the costs of decoding, of each rendition and of each channel's content.
@@ -71,21 +68,20 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the product uses.
 func NewDefaultTuning() Tuning {
 	return Tuning{
-		AttemptShare:    0.58,
-		DelayCost:       0.1,
-		PlanShare:       0.65,
-		DeadlineMargin:  15 * TickInterval,
-		UrgentTime:      2 * DefaultLeaseDuration,
-		MaxThreads:      MaxThreadCount,
-		ChoiceCount:     8,
-		SlotMemory:      256 << 20,
-		Bundling:        true,
-		Slicing:         true,
-		AssignAhead:     true,
-		Hedging:         true,
-		Preemption:      true,
-		BoundedMatching: true,
-		CostLearning:    true,
+		AttemptShare:   0.58,
+		DelayCost:      0.1,
+		PlanShare:      0.65,
+		DeadlineMargin: 15 * TickInterval,
+		UrgentTime:     2 * DefaultLeaseDuration,
+		MaxThreads:     MaxThreadCount,
+		ChoiceCount:    8,
+		SlotMemory:     256 << 20,
+		Bundling:       true,
+		Slicing:        true,
+		AssignAhead:    true,
+		Hedging:        true,
+		Preemption:     true,
+		CostLearning:   true,
 	}
 }
 

@@ -31,11 +31,10 @@ type supply [supplyStepCount + 1]float64
 // rendition, it takes each job that leaves room for those taken before, and defers the others. Workers
 // can then serve the queue by deadline alone, and still decode each segment once.
 func (s *Scheduler) planQueue() {
-	s.abandonOverdueJobs()
-	if len(s.queue) == 0 || !s.budgets.plan.refill(s.now) {
+	if len(s.queue) == 0 {
 		return
 	}
-	s.budgets.plan.spendSteps(planSteps*len(s.queue) + visitSteps*len(s.expiries))
+	s.stepCount += planSteps*len(s.queue) + visitSteps*len(s.expiries)
 	// slacks[index] is the supply before that segment's deadline, less the work taken up to it.
 	available, slacks := s.measureSupply(), s.slacks[:0]
 	var renditions job.RenditionSet

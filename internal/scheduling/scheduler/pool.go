@@ -25,6 +25,7 @@ type PoolEstimate struct {
 type pool struct {
 	name        string
 	sampleCount int
+	paceNoise   paceNoise
 	PoolEstimate
 }
 

@@ -82,6 +82,10 @@ func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
 		a.fraction, a.observedAt = fraction, s.now
 		return
 	}
+	if a.segment != nil && fraction > a.fraction && fraction < 1 {
+		a.worker.pace.work += (fraction - a.fraction) * a.work
+		a.worker.pace.seconds += (s.now - a.observedAt).Seconds()
+	}
 	a.recentElapsed = a.recentElapsed*progressDecay + (s.now - a.observedAt).Seconds()
 	a.recentExpected = a.recentExpected*progressDecay + (fraction-a.fraction)*s.estimateEncodeSeconds(a)
 	a.fraction, a.observedAt = fraction, s.now

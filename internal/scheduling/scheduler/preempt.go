@@ -13,13 +13,9 @@ const maxVictimCount = 16
 // preemptForLowestRendition frees slots for the lowest rendition shortly before it would miss its
 // deadline. After a mass loss, the surviving slots may all hold long attempts.
 func (s *Scheduler) preemptForLowestRendition() {
-	b := &s.budgets.urgent
-	if !b.refill(s.now) {
-		return
-	}
 	var urgent []*segment
 	for _, g := range s.queue[:s.queue.findIndex(s.now+s.tuning.UrgentTime)] {
-		b.spendSteps(4 * visitSteps)
+		s.stepCount += 4 * visitSteps
 		if g.pending.Contains(0) && g.deadline-s.now < s.leaseDuration+toDuration(s.estimateMissingWork(g, 0)/s.model.typicalSpeed) {
 			urgent = append(urgent, g)
 		}
@@ -32,7 +28,7 @@ func (s *Scheduler) preemptForLowestRendition() {
 		if failureCount == maxVictimCount {
 			urgent, failureCount = urgent[1:], 0
 		}
-		if len(urgent) == 0 || b.isExhausted() {
+		if len(urgent) == 0 {
 			return
 		}
 		g, w := urgent[0], victim.worker
@@ -43,7 +39,6 @@ func (s *Scheduler) preemptForLowestRendition() {
 		freeAt := w.freeAt
 		w.freeAt = s.now
 		sized, found := s.sizeAssignment(g, job.LowestRendition, w)
-		b.spendSteps(sizingSteps)
 		if w.freeAt = freeAt; !found {
 			failureCount++
 			continue

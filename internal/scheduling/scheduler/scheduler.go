@@ -3,8 +3,8 @@
 // A worker is leased a bundle: one time slice of several jobs of a segment, which it fetches and decodes
 // once. Each bundle is sized for the worker that takes it (sizing.go), so slow cores take short slices, and
 // a lost slice is retried in shorter ones. Segments wait in one queue by deadline (match.go). If they do
-// not all fit, the highest renditions are left out of the bundles (plan.go). The CPU time of
-// both has a bound that is independent of the queue's length (budget.go, mismatch.go). A segment whose
+// not all fit, the highest renditions are left out of the bundles (plan.go). A segment that has found
+// no worker is not sized again until something changes (mismatch.go), so matching needs no limit. A segment whose
 // renditions have parts is leased as streams instead, which run beside the bundles (feed.go).
 //
 // A Scheduler is a state machine with no clock, lock or goroutine. The caller reports events, each
@@ -63,6 +63,8 @@ const (
 	// sweepInterval is the period of the scan for silent workers and late attempts. A scan visits a
 	// worker five times per heartbeat, so its amortized cost per event is constant.
 	sweepInterval = 5 * TickInterval
+	// replanDelay is the time, per waiting segment, until the next plan. Up to 2,500 segments, each sweep has one.
+	replanDelay = 20 * time.Microsecond
 	// maxLeaseClockStep is the most that one interval between events counts against a lease. After a
 	// longer interval the server itself was stalled, and heartbeats are waiting in its sockets.
 	maxLeaseClockStep = 5 * TickInterval
@@ -84,6 +86,7 @@ type Scheduler struct {
 	leaseClock        time.Duration // Advances with now, except while the server is stalled.
 	nextExplorationAt time.Duration
 	nextSweepAt       time.Duration
+	nextPlanAt        time.Duration
 	congestedUntil    time.Duration
 	nextDecayAt       time.Duration
 
@@ -136,7 +139,7 @@ type Scheduler struct {
 
 	// sizingCount counts the calls of sizeSlice, which take most of the time of a match.
 	sizingCount int
-	budgets     budgets
+	stepCount   int // Of everything else; see steps.go.
 
 	abandonedWork float64
 	missedWork    float64
@@ -168,7 +171,6 @@ func New(options Options) (*Scheduler, error) {
 		pools:             map[string]*pool{},
 		segments:          map[job.SegmentID]*segment{},
 		inherited:         map[job.SegmentID][]*attempt{},
-		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget()},
 		feeds:             map[job.SegmentID]*feed{},
 		streams:           map[job.StreamID]*stream{},
 		model:             newCostModel(*options.Costs),
@@ -197,8 +199,12 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.reviewFeeds()
 	s.preemptStreamsForJobs()
 	s.matchFeeds()
-	s.planQueue()
-	s.matchJobs()
+	s.abandonOverdueJobs()
+	if s.now >= s.nextPlanAt {
+		s.nextPlanAt = s.now + time.Duration(len(s.queue))*replanDelay
+		s.planQueue()
+		s.matchJobs()
+	}
 	s.preemptForLowestRendition()
 	s.exploreIdleWorker()
 }

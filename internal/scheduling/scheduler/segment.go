@@ -26,6 +26,7 @@ type task struct {
 type segment struct {
 	job.SegmentID
 	info         *media.SegmentInfo
+	layout       layout
 	lowestOutput media.Output // Zero if that job was never open here.
 	content      *contentCost
 	isProtected  bool
@@ -68,7 +69,7 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	g := s.segments[j.ID.GetSegment()]
 	if g == nil {
 		g = &segment{SegmentID: j.ID.GetSegment(), content: s.model.useContent(s.now, j.ID.Channel), isProtected: j.IsProtected, isHandedOver: j.IsHandedOver, addedAt: s.now}
-		s.segments[g.SegmentID] = g
+		s.segments[g.SegmentID], g.layout = g, newLayout(&j.Info)
 		s.classifySource(g, &j.Info)
 	}
 	if g.tasks[rendition] == nil {

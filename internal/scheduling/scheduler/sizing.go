@@ -37,12 +37,31 @@ type assignment struct {
 // sizeAssignment returns what a worker should get of the given pending jobs: the earliest missing
 // parts of as many jobs as it can deliver in time, from the lowest.
 func (s *Scheduler) sizeAssignment(g *segment, renditions job.RenditionSet, w *worker) (assignment, bool) {
-	for run := s.findMissingRun(g, renditions); run.Renditions != 0; run.Renditions &^= job.NewRenditionSet(run.Renditions.GetLast()) {
+	run := s.findMissingRun(g, renditions)
+	if !s.canFitOnePart(g, run, w) {
+		return assignment{}, false
+	}
+	for ; run.Renditions != 0; run.Renditions &^= job.NewRenditionSet(run.Renditions.GetLast()) {
 		if sized, found := s.sizeSlice(g, run, w); found {
 			return sized, true
 		}
 	}
 	return assignment{}, false
+}
+
+// canFitOnePart is a cheap condition for any bundle of the run: the first part of its lowest job must be in time.
+func (s *Scheduler) canFitOnePart(g *segment, run job.Bundle, w *worker) bool {
+	s.stepCount += boundSteps
+	start := run.Slice.Start
+	share := g.layout.countFrames(media.Slice{Start: start, End: start + 1}) / float64(max(1, g.info.FrameCount))
+	work := (s.model.costs[decodeIndex]*g.layout.repeatedPixels[start] + share*s.model.estimateUsefulWork(g, job.NewRenditionSet(run.Renditions.GetFirst()), wholeSegment)) * g.content.factor
+	availableTime := g.deadline - s.tuning.DeadlineMargin - max(w.freeAt, s.now+w.fetchTime) - w.estimateUpload()
+	return work <= availableTime.Seconds()*s.getSpeed(w)*speedups[s.countThreads(w)]
+}
+
+// countThreads returns the most threads that the worker's next attempt can have.
+func (s *Scheduler) countThreads(w *worker) int {
+	return min(max(w.freeSlotCount, 1), s.tuning.MaxThreads)
 }
 
 // findMissingRun returns the first missing parts of the lowest job, and the jobs that miss them too.
@@ -80,10 +99,10 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 		target = s.now
 	}
 	hasBacklog := s.hasBacklog()
-	options, limit := s.listOptions(g, run, w), s.computeLimit(g, run.Renditions, w, hasBacklog)
+	options, limit := s.listOptions(g, run, runWork, w), s.computeLimit(g, run.Renditions, w, hasBacklog)
 	maxWaste := math.Inf(1)
 	if hasBacklog {
-		maxWaste = s.computeMaxWaste(g, run, options, limit-g.addedAt-w.fetchTime)
+		maxWaste = s.computeMaxWaste(g, run, runWork, options, limit-g.addedAt-w.fetchTime)
 	}
 	leastCost, delayCost := math.Inf(1), s.tuning.DelayCost
 	if s.isCongested() {
@@ -108,9 +127,8 @@ func (s *Scheduler) isWorthwhile(g *segment, bundle job.Bundle, w *worker) bool 
 		return true
 	}
 	var repeatedShare, cutWork float64
-	if rest := (media.Slice{Start: bundle.Slice.End, End: g.tasks[bundle.Renditions.GetFirst()].missing.findRunEnd(bundle.Slice.End)}); rest.End > rest.Start {
-		repeatedShare = float64(g.info.FindDecodedFrames(rest).Count()-g.info.FindFrames(rest).Count()) / float64(g.info.FrameCount)
-		cutWork = s.model.costs[sliceIndex] * countSlicePixels(g.info)
+	if end := bundle.Slice.End; g.tasks[bundle.Renditions.GetFirst()].missing.findRunEnd(end) > end {
+		cutWork = s.model.costs[sliceIndex]*countSlicePixels(g.info) + s.model.costs[decodeIndex]*g.layout.repeatedPixels[end]
 	}
 	if s.findMissingRun(g, g.pending).Renditions&^bundle.Renditions != 0 {
 		repeatedShare += g.info.ComputeDecodeShare(bundle.Slice)
@@ -119,26 +137,35 @@ func (s *Scheduler) isWorthwhile(g *segment, bundle job.Bundle, w *worker) bool 
 }
 
 // listOptions returns a slice that is valid until the next call.
-func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option {
-	options, runWork := s.optionBuffer[:0], s.estimateWork(g, run)
-	slowdown := 1.0
+func (s *Scheduler) listOptions(g *segment, run job.Bundle, runWork float64, w *worker) []option {
+	options, speed, uploadTime := s.optionBuffer[:0], s.getSpeed(w)*w.getBundleShare(), w.estimateUpload()
 	if run.Renditions == job.LowestRendition {
-		slowdown = s.estimateSlowdown(w)
+		speed /= s.estimateSlowdown(w)
 	}
-	for bundle := run; bundle.Slice.End > run.Slice.Start; bundle.Slice.End-- {
-		if bundle != run && (!s.tuning.Slicing || !g.info.IsBoundaryUsable(bundle.Slice.End)) {
-			continue
+	decodeCost, slicePixels := s.model.costs[decodeIndex]*g.content.factor, countSlicePixels(g.info)*g.content.factor
+	// A shorter slice keeps startWork, and its frames' share of the rest.
+	startWork := decodeCost*g.layout.repeatedPixels[run.Slice.Start] + s.model.costs[sliceIndex]*slicePixels
+	frameWork := runWork
+	if !run.Slice.IsWhole() {
+		frameWork -= s.model.costs[sliceIndex] * slicePixels
+	}
+	frameWork = (frameWork - decodeCost*g.layout.repeatedPixels[run.Slice.Start]) / max(1, g.layout.countFrames(run.Slice))
+	isSlow, maxThreads := g.isSlow(), s.countThreads(w)
+	for bundle, work := run, runWork; bundle.Slice.End > run.Slice.Start; bundle.Slice.End-- {
+		if bundle.Slice.End < run.Slice.End {
+			if !s.tuning.Slicing || g.layout.usableStarts&(1<<bundle.Slice.End) == 0 {
+				continue
+			}
+			work = startWork + frameWork*g.layout.countFrames(bundle.Slice)
 		}
-		cutCount, repeatedPixels := measureDivision(g.info, run.Slice, bundle.Slice.End-run.Slice.Start)
-		waste := (max(s.model.costs[sliceIndex], 1)*countSlicePixels(g.info)*cutCount + s.model.costs[decodeIndex]*repeatedPixels) * g.content.factor
-		fetchWork := fetchCost * repeatedPixels
-		if repeatedPixels > 0 && g.isSlow() {
+		cutCount, repeatedPixels := g.layout.measureDivision(run.Slice, bundle.Slice.End-run.Slice.Start)
+		waste, fetchWork := max(s.model.costs[sliceIndex], 1)*slicePixels*cutCount+decodeCost*repeatedPixels, fetchCost*repeatedPixels
+		if repeatedPixels > 0 && isSlow {
 			fetchWork += slowCutCost * runWork * max(1, cutCount-1)
 		}
-		seconds := s.estimateWork(g, bundle) / (s.getSpeed(w) * w.getBundleShare()) * slowdown
-		for threads := 1; threads <= min(max(w.freeSlotCount, 1), s.tuning.MaxThreads); threads++ {
+		for threads := 1; threads <= maxThreads; threads++ {
 			options = append(options, option{
-				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(seconds/speedups[threads]) + w.estimateUpload(),
+				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(work/speed/speedups[threads]) + uploadTime,
 				waste: waste + runWork*(float64(threads)/speedups[threads]-1), fetchWork: fetchWork,
 			})
 		}
@@ -151,8 +178,8 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option 
 // extra work, the next ones would be later still, and the pool would stay at a fraction of its capacity.
 // So a run may waste little more than it would have without a wait, unless that saves work which is
 // done already. Otherwise it loses its highest rendition, and the backlog shrinks.
-func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, options []option, unwaitedDuration time.Duration) float64 {
-	runWork, highest := s.estimateWork(g, run), g.tasks[run.Renditions.GetLast()]
+func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, runWork float64, options []option, unwaitedDuration time.Duration) float64 {
+	highest := g.tasks[run.Renditions.GetLast()]
 	if highest.ID.Rendition == 0 && !s.isLowestOverloaded || highest.missing != allParts {
 		return runWork
 	}
@@ -187,15 +214,4 @@ func (s *Scheduler) computeLimit(g *segment, renditions job.RenditionSet, w *wor
 func (s *Scheduler) estimateWork(g *segment, bundle job.Bundle) float64 {
 	u := g.measureUsage(bundle.Renditions, bundle.Slice)
 	return s.model.costs.computeWork(&u) * g.content.factor
-}
-
-// measureDivision returns the cuts that divide a run into slices of partCount parts, and the pixels
-// that those slices fetch and decode again, from their previous keyframes.
-func measureDivision(info *media.SegmentInfo, run media.Slice, partCount int) (cutCount, repeatedPixels float64) {
-	for start := run.Start + partCount; start < run.End; start += partCount {
-		rest := media.Slice{Start: start, End: run.End}
-		cutCount++
-		repeatedPixels += float64(info.Width) * float64(info.Height) * float64(info.FindDecodedFrames(rest).Count()-info.FindFrames(rest).Count())
-	}
-	return cutCount, repeatedPixels
 }

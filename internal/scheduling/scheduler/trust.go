@@ -42,7 +42,7 @@ func (s *Scheduler) estimateClaimedEnd(a *attempt) time.Duration {
 // checkEncode is called when an attempt leaves its slot. encodeTime is 0 if it has not finished.
 func (s *Scheduler) checkEncode(a *attempt, encodeTime time.Duration) {
 	// An encode that is well under way has reported its slowness, and recordLateAttempt learns from it.
-	if a.claimedEnd == 0 || a.hasOversizedSource() || encodeTime == 0 && a.fraction > minSpeedStep {
+	if a.claimedEnd == 0 || a.hasSpeedChange || a.hasOversizedSource() || encodeTime == 0 && a.fraction > minSpeedStep {
 		return
 	}
 	reportedDelay := max(0, encodeTime-toDuration(s.estimateEncodeSeconds(a)))

@@ -66,6 +66,7 @@ type worker struct {
 	trust
 	speedEstimate
 	meter capacityMeter
+	pace  paceMeter
 	// fetchTime is the delay from an assignment to the start of its encode, as seen by the server.
 	fetchTime time.Duration
 	// uploadTime is the delay from the end of an encode to the delivery of its results.
