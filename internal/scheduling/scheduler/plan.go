@@ -36,11 +36,11 @@ func (s *Scheduler) planQueue() {
 	}
 	s.stepCount += planSteps*len(s.queue) + visitSteps*len(s.expiries)
 	// slacks[index] is the supply before that segment's deadline, less the work taken up to it.
-	available, slacks := s.measureSupply(), s.slacks[:0]
+	available, slacks, planShare := s.measureSupply(), s.slacks[:0], s.computePlanShare()
 	var renditions job.RenditionSet
 	for _, g := range s.queue {
 		s.limitSlowEffort(g)
-		slacks = append(slacks, available.interpolate(s.tuning.PlanShare*(g.deadline-s.now).Seconds()))
+		slacks = append(slacks, available.interpolate(planShare*(g.deadline-s.now).Seconds()))
 		g.deferred, renditions = g.getUnplannedJobs(), renditions|g.pending
 	}
 	s.slacks = slacks

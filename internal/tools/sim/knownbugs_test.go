@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
@@ -28,18 +27,4 @@ func requirePublished(t *testing.T, text string, options Options, rendition stri
 		require.GreaterOrEqual(t, float64(total.Published), minPublishedShare*float64(total.Published+total.Shed+total.Missed),
 			"too many gaps in %s with seed %d: %+v", rendition, seed, total)
 	}
-}
-
-// Shedding 720p60 suffices. The test passes with uniform phases.
-func TestShortfallWithAlignedSegmentsCostsOnlyTheHighestRendition(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "too many gaps in 480p30", func(t *testing.T) {
-		requirePublished(t, `
-duration: 130s
-load: 1.6
-decode_cost: 0.15
-channels: [{name: live, count: 60, phase: aligned}]
-workers: [{name: runners, count: 16, slots: 4}]
-`, Options{}, "480p30", 40, 120)
-	})
 }

@@ -223,3 +223,15 @@ events: [%s]
 		})
 	}
 }
+
+// Shedding 720p60 suffices.
+func TestShortfallWithAlignedSegmentsCostsOnlyTheHighestRendition(t *testing.T) {
+	t.Parallel()
+	requirePublished(t, `
+duration: 130s
+load: 1.6
+decode_cost: 0.15
+channels: [{name: live, count: 60, phase: aligned}]
+workers: [{name: runners, count: 16, slots: 4}]
+`, Options{}, "480p30", 40, 120)
+}
