@@ -69,6 +69,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [uneven-pools](uneven-pools.md): letting slow and fast workers choose their segments
 - [scheduling-results](scheduling-results.md): the scheduler's figures before bundles
 - [shedding](shedding.md): the cut line
+- [scenario-search](scenario-search.md): generated scenarios at peak counts, rules for a collapse, and faster restores
 - [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores
 - [small-pools](small-pools.md): pools with a few workers
 - [scheduler-assignment](scheduler-assignment.md): one scheduler per server, and transfers by measured time

@@ -66,6 +66,9 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 	}
 	b.backlogs.addSample(now, total.backlog)
 	drainTime, drainShare := b.tuning.DrainTime, maxDrainShare
+	if !b.rise.isFalling(now, total.capacity+total.unprovenCapacity) {
+		total.lossRate = 0
+	}
 	if total.isShrinking() {
 		backlogWindow, drainTime, drainShare = 0, min(drainTime, fallDrainTime), maxFallDrainShare
 	}
@@ -82,7 +85,7 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 		total.capacity = smoothed
 	}
 	b.occupancy.addSample(now, total)
-	capacity := b.stability.estimateLastingCapacity(now, total, isLineActive)
+	capacity := b.stability.estimateLastingCapacity(now, total, isLineActive, b.noise.isNoisy(now))
 	target := b.tuning.Utilization * max(capacity*b.occupancy.correction, b.occupancy.estimateFromIdleWorkers(now))
 	if b.stability.followsGains(now) {
 		target += gain

@@ -43,7 +43,7 @@ type Tuning struct {
 	Utilization float64 `yaml:"utilization"`
 	// Rounding is the share of the capacity by which the line may round up to a whole channel, in [0, 1].
 	Rounding float64 `yaml:"rounding"`
-	// RestoreHold is how long capacity must have lasted before it is used, once it has proven unstable.
+	// RestoreHold is how long one swing keeps capacity unstable. With 0, every gain is used at once.
 	RestoreHold time.Duration `yaml:"restore_hold"`
 	// FastRestoreHold applies instead while capacity has not proven unstable.
 	FastRestoreHold time.Duration `yaml:"fast_restore_hold"`
@@ -98,6 +98,8 @@ type serverState struct {
 	scheduler *serverState
 	// assignedWork is the admitted work of the servers without workers whose scheduler this one is.
 	assignedWork float64
+	// demandShares has the server's part of the cluster's demand over growthWindow.
+	demandShares history
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -180,7 +182,7 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 func (c *Controller) recordReport(now time.Duration, report Report) *serverState {
 	index, found := c.findServer(report.Server)
 	if !found {
-		c.servers = slices.Insert(c.servers, index, &serverState{Report: report})
+		c.servers = slices.Insert(c.servers, index, &serverState{Report: report, demandShares: history{retention: growthWindow}})
 	}
 	server := c.servers[index]
 	// A draining server releases all workers at once, and they count again only after their first results.

@@ -302,3 +302,54 @@ func TestReversedRestoreIsNotRepeatedAtOnce(t *testing.T) {
 	c.advance(reversalHold)
 	require.False(t, c.controller.line.IsActive())
 }
+
+func TestGainAfterALongLossIsUsedAtOnce(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.setCapacity(0.8)
+	c.advance(10 * time.Second)
+	c.setCapacity(1.15)
+	c.advance(1500 * time.Millisecond)
+	require.False(t, c.controller.line.IsActive())
+}
+
+func TestLineIsRestoredSoonAfterTheLastSwing(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	for range 4 {
+		c.setCapacity(1.15)
+		c.advance(5 * time.Second)
+		c.setCapacity(0.8)
+		c.advance(5 * time.Second)
+	}
+	c.setCapacity(1.15)
+	c.advance(10 * time.Second)
+	require.False(t, c.controller.line.IsActive())
+}
+
+func TestLossLongAfterAGainIsNoSwing(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	for _, share := range []float64{0.55, 0.55, 0.75, 0.55} {
+		c.setCapacity(share)
+		c.advance(12 * time.Second)
+	}
+	require.False(t, c.controller.budget.stability.isUnstable(c.now))
+}
+
+func TestServerThatReceivesShardsGetsWorkersAheadOfThem(t *testing.T) {
+	controller, err := NewController(Options{})
+	require.NoError(t, err)
+	var movedCapacity float64
+	newReport := func(id cluster.ServerID, demand float64) Report {
+		load := newLoad(demand, 0)
+		load.WorkerCount, load.UsableSlotCount = int(demand), int(demand)
+		return Report{Server: id, Load: load, Demand: demand, Admitted: demand}
+	}
+	// The second server's demand grows by 40 per second, and its capacity keeps up with it.
+	for now := time.Duration(0); now < 3*time.Second; now += ReportInterval {
+		demand := 100 + 40*now.Seconds()
+		controller.HandleReport(now, newReport(2, demand))
+		for _, move := range controller.HandleReport(now, newReport(1, 1000-demand)).Moves {
+			movedCapacity = move.Capacity
+		}
+	}
+	require.InDelta(t, 120, movedCapacity, 40, "expected the growth of 2 to 4 s")
+}

@@ -51,9 +51,12 @@ func (h *history) findFirst(since time.Duration) float64 {
 	return 0
 }
 
-func (h *history) findMaximum() (maximum float64) {
+// findMaximum returns the largest sample since the given instant, or 0 if there is none.
+func (h *history) findMaximum(since time.Duration) (maximum float64) {
 	for _, sample := range h.samples {
-		maximum = max(maximum, sample.value)
+		if sample.at >= since {
+			maximum = max(maximum, sample.value)
+		}
 	}
 	return maximum
 }
@@ -78,10 +81,13 @@ func (h *history) computeMean(since time.Duration) float64 {
 	return sum / max(1, count)
 }
 
-// hasSwing reports whether the signal has risen by factor and fallen by factor to current.
-func (h *history) hasSwing(current, factor float64) bool {
+// hasSwing reports whether, since the given instant, the signal has risen by factor and fallen by factor to current.
+func (h *history) hasSwing(since time.Duration, current, factor float64) bool {
 	lowest := math.Inf(1)
 	for _, sample := range h.samples {
+		if sample.at < since {
+			continue
+		}
 		if lowest = min(lowest, sample.value); sample.value > factor*max(lowest, current) {
 			return true
 		}

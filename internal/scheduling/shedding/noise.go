@@ -44,7 +44,7 @@ func (f *noiseFilter) smoothCapacity(now time.Duration, total totals) float64 {
 	case max(ratio, 1/ratio) > limit || now-f.workerCountSince < speedWindow:
 		f.noisyUntil = 0
 		f.speeds.removeBefore(now)
-	case f.speeds.hasSwing(total.slotSpeed, noiseFactor):
+	case f.speeds.hasSwing(0, total.slotSpeed, noiseFactor):
 		f.noisyUntil = now + noiseMemory
 	}
 	f.speeds.addSample(now, total.slotSpeed)

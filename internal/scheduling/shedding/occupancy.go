@@ -16,6 +16,8 @@ const (
 	minCorrection = 0.3
 	// missGain is the correction that is withdrawn per second of the capacity that has been missed.
 	missGain = 0.5
+	// negligibleShare of the admitted work is missed through the churn of a large pool, at any load.
+	negligibleShare = 0.02
 	// maxBusyShare is the share of busy workers up to which the idle ones count as capacity. Above
 	// it, the idle workers may be those that are too slow for any job.
 	maxBusyShare = 0.6
@@ -51,10 +53,11 @@ func (m *occupancyMeter) addSample(now time.Duration, total totals) {
 	if now-m.missedAt > media.TargetDuration {
 		m.missingSince = now
 	}
-	if total.missedWork > 0 {
+	negligibleWork := negligibleShare * total.admitted * ReportInterval.Seconds()
+	if total.missedWork > negligibleWork {
 		m.missedAt = now
 	}
-	if total.abandonedWork > 0 || m.validAfter == 0 {
+	if total.abandonedWork > negligibleWork || m.validAfter == 0 {
 		m.validAfter = now + m.admitted.retention
 	}
 	if m.correction > 1 { // Idle slots have justified it, and missed work contradicts them.
@@ -62,7 +65,7 @@ func (m *occupancyMeter) addSample(now time.Duration, total totals) {
 	}
 	since, weight := now-occupancyWindow, min(1, float64(now-m.sampledAt)/float64(media.TargetDuration))
 	m.sampledAt = now
-	isSteady := func(h *history) bool { return h.findMaximum() < steadyFactor*h.findMinimum(0) }
+	isSteady := func(h *history) bool { return h.findMaximum(0) < steadyFactor*h.findMinimum(0) }
 	busyCapacity := m.busyCapacities.computeMean(since)
 	unservedWork := total.backlog - m.backlogs.findFirst(since) + m.missedWork.computeSum(since)
 	ratio := (m.admitted.computeMean(since) - unservedWork/occupancyWindow.Seconds()) / busyCapacity
@@ -70,6 +73,8 @@ func (m *occupancyMeter) addSample(now time.Duration, total totals) {
 	case total.capacity > farFactor*m.capacities.findMinimum(0):
 		m.correction = max(m.correction, 1)
 	case busyCapacity == 0:
+	case m.correction < 1 && now-m.missedAt > media.TargetDuration: // The misses that lowered it have ended.
+		m.correction += weight * (min(max(ratio, m.correction), 1) - m.correction)
 	case m.missedAt-m.missingSince > occupancyWindow+settlingTime && total.hasBacklog() && isSteady(&m.admitted): // The misses of one loss end sooner.
 		m.correction += weight * (min(max(ratio, minCorrection), 1) - m.correction)
 	case now >= m.validAfter && isSteady(&m.admitted) && isSteady(&m.capacities):

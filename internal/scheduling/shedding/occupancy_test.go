@@ -60,3 +60,20 @@ func TestMissesWithdrawTheCreditForIdleSlots(t *testing.T) {
 	meter.addSample(time.Minute+ReportInterval, totals{capacity: 100, missedWork: 100})
 	require.Equal(t, 1.0, meter.correction)
 }
+
+func TestMissesOfChurnDoNotBlockTheCorrection(t *testing.T) {
+	meter := newOccupancyMeter()
+	for now := time.Duration(0); now < time.Minute; now += ReportInterval {
+		meter.addSample(now, totals{admitted: 100, capacity: 100, busyCapacity: 90, missedWork: 0.02, abandonedWork: 0.02})
+	}
+	require.InDelta(t, 1.1, meter.correction, 0.02)
+}
+
+func TestLoweredCorrectionRecoversWhileCapacityGrows(t *testing.T) {
+	meter := newOccupancyMeter()
+	meter.correction = 0.8
+	for now := time.Minute; now < time.Minute+settlingTime; now += ReportInterval {
+		meter.addSample(now, totals{admitted: 80, capacity: 100 + 4*(now-time.Minute).Seconds(), busyCapacity: 80})
+	}
+	require.InDelta(t, 1, meter.correction, 0.01)
+}

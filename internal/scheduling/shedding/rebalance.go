@@ -26,6 +26,10 @@ const (
 	// maxSlotRatio bounds a server's slots per admitted work, relative to the cluster's. slotRatioNoise widens
 	// that, by the inverse root of a server's workers, for small pools of unequal workers.
 	maxSlotRatio, slotRatioNoise = 1.05, 3
+	// A server below maxGrowingShare of its fair demand may be receiving shards. Its workers arrive moveTime after
+	// their move is planned, so it gets them for the demand that its growth over growthWindow will have reached then.
+	maxGrowingShare        = 0.9
+	growthWindow, moveTime = media.TargetDuration / 2, media.TargetDuration
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -41,7 +45,10 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	if minNeed*total.workerCount < total.admitted+minNeed*float64(len(c.servers)-1) {
 		minNeed = 0
 	}
+	var totalWeight float64
 	for _, server := range c.servers {
+		totalWeight += server.getWeight()
+		server.demandShares.addSample(now, server.Demand/max(1, total.demand))
 		if server.needsWorker() || !server.Draining && minNeed > 0 {
 			c.planFirstMove(now, server)
 		}
@@ -57,6 +64,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		if !total.isLineApplied { // The reports are under different lines, as throughout a gradual change of the pool.
 			admitted = server.Demand * total.admitted / max(1, total.demand)
 		}
+		admitted += total.admitted * server.forecastShareGrowth(now, server.getWeight()/totalWeight)
 		return max(minNeed*server.getWeight(), admitted+server.assignedWork+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	// An overloaded server measures little capacity in its workers, and misses deadlines. More workers would
@@ -116,6 +124,15 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 			c.nextRebalanceAt = now + rebalanceInterval
 		}
 	}
+}
+
+// forecastShareGrowth returns the part of the cluster's demand that the server will gain within moveTime.
+func (s *serverState) forecastShareGrowth(now time.Duration, fairShare float64) float64 {
+	share := s.demandShares.findFirst(now)
+	if share >= maxGrowingShare*fairShare {
+		return 0
+	}
+	return min(fairShare-share, max(0, share-s.demandShares.findFirst(0))*float64(moveTime)/float64(growthWindow))
 }
 
 // planFirstMove sends one worker to a server without any. The others follow once that one has shown that the server is reachable.

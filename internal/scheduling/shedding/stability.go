@@ -11,7 +11,7 @@ const (
 	swingFactor = 1.12
 	// swingWorkerCount is added to that amplitude, because one moving worker is a large part of a small pool.
 	swingWorkerCount = 4
-	// farFactor is the ratio beyond which capacity has left the range of the recent loss or swings.
+	// farFactor is the ratio beyond which capacity has left the range of the recent loss.
 	farFactor = 1.6
 	// maxOvercommit bounds the capacity that is assumed beyond the recent minimum.
 	maxOvercommit = 1.15
@@ -19,14 +19,14 @@ const (
 	maxReboundFactor = 1.08
 	// maxMovingShare is the part of the capacity that may be between servers without disturbing the samples.
 	maxMovingShare = 0.03
-	// instabilityHoldCount is the number of Tuning.RestoreHold periods for which one swing keeps capacity unstable.
-	instabilityHoldCount = 3
 	// spikeDuration is how long a moving worker may be counted on two servers.
 	spikeDuration = 3 * ReportInterval
+	// A dip or a peak that lasts for maxSwingDuration is no swing. Following it changes a channel at most every other segment.
+	maxSwingDuration = settlingTime + spikeDuration
 )
 
 // stabilityFilter estimates the capacity that will last. It follows a loss at once, and a gain after a
-// hold: a short one normally, and a long one after a loss or while the capacity swings.
+// hold: a short one normally, and maxSwingDuration if the gain ends a brief dip or the capacity swings.
 type stabilityFilter struct {
 	tuning Tuning
 	// capacities is sampled only during a shortfall. At other times idle and unmeasured workers
@@ -34,8 +34,10 @@ type stabilityFilter struct {
 	capacities history
 	// recent and earlier hold all capacities, of spikeDuration and of a segment duration.
 	recent, earlier, demands history
-	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
+	// Gains wait until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousSince, cautiousUntil, unstableUntil time.Duration
+	// hasRebounded is set if a gain has followed the loss at cautiousSince, and has extended cautiousUntil.
+	hasRebounded bool
 	// Until movingUntil, workers that change their server may count twice or not at all, which is no loss or swing.
 	movingUntil time.Duration
 	// swingPeak is the top of the latest swing.
@@ -55,10 +57,10 @@ func (f *stabilityFilter) followsGains(now time.Duration) bool {
 	return !f.isUnstable(now) && now >= f.cautiousUntil
 }
 
-// inheritLimit makes a new controller as cautious as its predecessor may have been.
+// inheritLimit makes a new controller wait with gains, while the workers of its predecessor's server reconnect.
 func (f *stabilityFilter) inheritLimit(now time.Duration, admitted float64) {
 	f.capacities.addSample(now, admitted)
-	f.cautiousUntil = now + f.tuning.RestoreHold/2
+	f.cautiousUntil, f.hasRebounded = now+failoverHold, true
 }
 
 func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActive bool) {
@@ -79,17 +81,17 @@ func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActiv
 		return
 	}
 	hasFallen := f.earlier.findFirst(0) > total.capacity*overloadFactor
-	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor && hasFallen {
-		if now >= f.cautiousUntil {
-			f.cautiousSince = now
-		}
-		f.cautiousUntil = now + f.tuning.RestoreHold
+	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor && hasFallen && now >= f.cautiousUntil {
+		f.cautiousSince, f.cautiousUntil, f.hasRebounded = now, now+min(settlingTime, f.tuning.RestoreHold), false
+	}
+	if now < f.cautiousUntil && !f.hasRebounded && total.capacity > swingFactor*f.capacities.findMinimum(f.cautiousSince) {
+		f.cautiousUntil, f.hasRebounded = now+min(maxSwingDuration, f.tuning.RestoreHold), true
 	}
 	if !isLineActive && !total.hasBacklog() {
 		return
 	}
 	f.capacities.addSample(now, f.recent.findMinimum(now-spikeDuration))
-	hasSwing := f.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount))
+	hasSwing := f.capacities.hasSwing(now-maxSwingDuration-spikeDuration, total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount))
 	if hasSwing && total.capacity+total.unprovenCapacity < total.demand {
 		f.markUnstable(now)
 	}
@@ -100,17 +102,22 @@ func (f *stabilityFilter) markUnstable(now time.Duration) {
 		// A much lower sample is from an earlier shortfall, and would become the minimum of these swings.
 		f.capacities.removeBelow(f.recent.findMinimum(0) / swingFactor)
 	}
-	f.unstableUntil, f.swingPeak = now+instabilityHoldCount*f.tuning.RestoreHold, max(f.capacities.findMaximum(), f.recent.findMaximum())
+	f.unstableUntil, f.swingPeak = now+f.tuning.RestoreHold, max(f.capacities.findMaximum(0), f.recent.findMaximum(0))
 }
 
-func (f *stabilityFilter) estimateLastingCapacity(now time.Duration, total totals, isLineActive bool) float64 {
+func (f *stabilityFilter) estimateLastingCapacity(now time.Duration, total totals, isLineActive, isNoisy bool) float64 {
 	f.addSample(now, total, isLineActive)
-	lowest := min(total.capacity, f.capacities.findMinimum(now-f.tuning.RestoreHold))
+	window := maxSwingDuration
+	if isNoisy { // Its dips have no period.
+		window = f.tuning.RestoreHold
+	}
+	lowest := min(total.capacity, f.capacities.findMinimum(now-window))
 	sinceLoss := min(total.capacity, f.capacities.findMinimum(f.cautiousSince))
 	switch {
-	case f.isUnstable(now) && total.capacity < f.swingPeak*farFactor:
+	case f.isUnstable(now) && total.capacity < f.swingPeak*swingFactor*swingFactor:
 		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
-		return max(lowest, min(f.capacities.findSustainedRate(now-f.tuning.RestoreHold, f.tuning.SwingBacklog), lowest*maxOvercommit))
+		highest := f.capacities.findMaximum(now - window)
+		return max(lowest, min(f.capacities.findSustainedRate(now-f.tuning.RestoreHold, f.tuning.SwingBacklog), lowest*maxOvercommit, highest))
 	case now < f.cautiousUntil && min(total.capacity, total.demand) < sinceLoss*farFactor:
 		return min(f.recent.findMinimum(now-f.tuning.FastRestoreHold), sinceLoss*maxReboundFactor)
 	default:

@@ -38,6 +38,13 @@ func newRiseMeter() riseMeter {
 	return riseMeter{history{retention: (riseIntervalCount*slowRiseFactor + 1) * riseInterval}}
 }
 
+// isFalling is false if capacity has stopped falling. It excludes a worker from its first missed heartbeat on, whereas
+// the leases of workers that vanished together can expire over two seconds, and then look like a continuing loss.
+func (m *riseMeter) isFalling(now time.Duration, capacity float64) bool {
+	earlier := m.capacities.findFirst(now - riseInterval)
+	return earlier == 0 || capacity < earlier*(1-minTrend*riseInterval.Seconds()/2)
+}
+
 // forecastGain records a capacity, and returns what it will gain within riseHorizon, or 0.
 func (m *riseMeter) forecastGain(now time.Duration, capacity float64) float64 {
 	m.capacities.addSample(now, capacity)

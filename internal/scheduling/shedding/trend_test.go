@@ -31,6 +31,7 @@ func TestBudgetAnticipatesOnlyASustainedChange(t *testing.T) {
 		"workers leave": {change: func(t *totals, seconds float64) { t.capacity, t.lossRate = 100-5*seconds, 0.06 }, expected: 65.5},
 		"workers join":  {change: func(t *totals, seconds float64) { t.unprovenCapacity = 5 * seconds }, expected: 131},
 		"one loss":      {change: func(t *totals, _ float64) { t.capacity = 80 }, expected: 80},
+		"late expiries": {change: func(t *totals, _ float64) { t.capacity, t.lossRate = 80, 0.1 }, expected: 80},
 		"hosts slow":    {change: func(t *totals, seconds float64) { t.capacity = 100 - 10*seconds }, expected: 60},
 		"one gain":      {change: func(t *totals, _ float64) { t.unprovenCapacity = 100 }, expected: 200},
 		"brief gain":    {change: func(t *totals, _ float64) { t.unprovenCapacity = 3 }, expected: 100},
