@@ -11,7 +11,8 @@ import (
 // The order in which a server without idle CPU time starts its clients' requests (journal/essential-first.md).
 const (
 	levelSource priority.Level = iota
-	// levelLowest precedes the reads, because a late read is only late, and a late result is a gap.
+	// levelLowest precedes the reads, because a late read is only late, and a late result is a gap. It also has the
+	// woken reloads: they have waited once, cost little, and a gap at its deadline leaves them only 0.2 s.
 	levelLowest
 	// levelEssential has the reads of one cache. A client whose read waits opens another connection, so its handshake must not pass them.
 	levelEssential
@@ -88,7 +89,7 @@ var classPolicies = [classCount]classPolicy{
 	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelStart, timeout: timing.Failure / 2},
 	ClassAdmin:           {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus},
 	classViewer:          {level: levelEssential, cost: requestCost, share: guaranteedShare, surplusLevel: levelSurplus, timeout: media.TargetDuration},
-	classReload:          {level: levelEssential, cost: responseCost, share: guaranteedShare, surplusLevel: levelSurplus},
+	classReload:          {level: levelLowest, cost: responseCost, share: guaranteedShare, surplusLevel: levelSurplus},
 	ClassWorkerHandshake: {level: levelWorkerHandshake, cost: handshakeCost, share: guaranteedShare, surplusLevel: levelSurplus, timeout: timing.Failover},
 	ClassSheddable:       {level: levelSheddable, cost: transferCost, timeout: timing.Failure, isPromoted: true},
 	ClassStart:           {level: levelStart, cost: transferCost},
