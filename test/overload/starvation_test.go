@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/test/loadrun"
 )
@@ -39,26 +38,24 @@ func TestFloodedServersRecoverFromCPUStarvation(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("pass -overload to run this test")
 	}
-	knownbug.ExpectFailure(t, "sources are late 8 s after the starvation", func(t *testing.T) {
-		const loopsPerCore = 6
-		cpus := listAllowedCPUs(t)[:3]
-		r := &loadRun{t: t, Run: loadrun.Start(t, loadrun.Options{
-			Cluster:      localcluster.Options{TLS: true, GetServerCPUs: func(index int) []int { return cpus[index : index+1] }},
-			ScenarioText: []byte(floodScenario), PayloadScale: 0.01,
-		})}
-		r.sleepUntil(28)
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-		defer cancel()
-		for index := range loopsPerCore * len(cpus) {
-			loop := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(cpus[index%len(cpus)]), "sh", "-c", "while :; do :; done")
-			require.NoError(t, loop.Start())
-			t.Cleanup(func() { _ = loop.Wait() }) // It reports the kill.
-		}
-		r.result = r.WaitForResult()
-		for second := 0; second < 64; second += 8 {
-			t.Logf("%3d s: %+v", second, r.summarizePeriod(second, second+8))
-		}
-		t.Logf("violations: %v", r.result.ViolationCounts)
-		require.Less(t, r.summarizePeriod(44, 64).sourcePublishMsMax, int64(8000), "sources are late 8 s after the starvation")
-	})
+	const loopsPerCore = 6
+	cpus := listAllowedCPUs(t)[:3]
+	r := &loadRun{t: t, Run: loadrun.Start(t, loadrun.Options{
+		Cluster:      localcluster.Options{TLS: true, GetServerCPUs: func(index int) []int { return cpus[index : index+1] }},
+		ScenarioText: []byte(floodScenario), PayloadScale: 0.01,
+	})}
+	r.sleepUntil(28)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	for index := range loopsPerCore * len(cpus) {
+		loop := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(cpus[index%len(cpus)]), "sh", "-c", "while :; do :; done")
+		require.NoError(t, loop.Start())
+		t.Cleanup(func() { _ = loop.Wait() }) // It reports the kill.
+	}
+	r.result = r.WaitForResult()
+	for second := 0; second < 64; second += 8 {
+		t.Logf("%3d s: %+v", second, r.summarizePeriod(second, second+8))
+	}
+	t.Logf("violations: %v", r.result.ViolationCounts)
+	require.Less(t, r.summarizePeriod(44, 64).sourcePublishMsMax, int64(8000), "sources are late 8 s after the starvation")
 }
