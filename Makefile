@@ -5,7 +5,8 @@ NFPM ?= bin/nfpm
 RELEASE := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/cli/version.go)
 # In a git checkout the commit's time and hash follow, so that a later package has a higher version.
 VERSION ?= $(RELEASE)$(if $(wildcard .git),$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=+git%cd.%h 2>/dev/null))
-GO_BUILD = CGO_ENABLED=0 go build -trimpath -buildvcs=false
+# benchmarks/cost/pgo.sh writes the profile. As default.pgo it would make go vet and go test compile everything twice.
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -buildvcs=false -pgo cmd/sparecast/server.pgo
 VERSION_FLAG = -X github.com/pocket-arena/sparecast/internal/cli.version=$(VERSION)
 
 build:
