@@ -188,5 +188,9 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 // shouldAbort requires reported progress, because an encoder may report none until it ends.
 // An exploration runs to its deadline, because the prediction is what it tests.
 func (s *Scheduler) shouldAbort(a *attempt, lateness time.Duration) bool {
-	return a.fraction > 0 && !a.isExploration && lateness > abortLateness+(a.endsAt-s.now)/4
+	tolerance := abortLateness + (a.endsAt-s.now)/4
+	if a.hasSpeedChange { // Its progress has been even, and the new pace is known.
+		tolerance = (a.endsAt - s.now) / 10
+	}
+	return a.fraction > 0 && !a.isExploration && lateness > tolerance
 }

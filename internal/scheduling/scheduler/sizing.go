@@ -180,6 +180,9 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, runWork float64, w *
 // done already. Otherwise it loses its highest rendition, and the backlog shrinks.
 func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, runWork float64, options []option, unwaitedDuration time.Duration) float64 {
 	highest := g.tasks[run.Renditions.GetLast()]
+	if highest.missing != allParts && !run.Renditions.Contains(0) { // The repetition decodes again, and must not cost more than the jobs that it saves.
+		return s.model.estimateUsefulWork(g, run.Renditions, wholeSegment)*g.content.factor - runWork
+	}
 	if highest.ID.Rendition == 0 && !s.isLowestOverloaded || highest.missing != allParts {
 		return runWork
 	}
