@@ -32,7 +32,7 @@ func (w *Worker) setState(a *attempt, state workerproto.State) {
 }
 
 // startEncodes gives the free slots to the oldest attempts that have their input. An attempt with several
-// threads needs only one free slot to start, because waiting for the others would leave that one idle.
+// threads waits for all of its slots, and later attempts do not overtake it.
 func (w *Worker) startEncodes() {
 	freeSlots := w.slots
 	for _, a := range w.attempts {
@@ -41,8 +41,11 @@ func (w *Worker) startEncodes() {
 		}
 	}
 	for _, a := range w.attempts {
-		if freeSlots > 0 && a.state == workerproto.StateWaiting && a.hasInput {
-			freeSlots -= a.grant.Threads
+		if a.state != workerproto.StateWaiting || !a.hasInput {
+			continue
+		}
+		hasSlots := freeSlots >= max(1, min(a.grant.Threads, w.slots))
+		if freeSlots -= a.grant.Threads; hasSlots {
 			a.state, a.encodeStart = workerproto.StateEncoding, time.Now()
 			close(a.slotGranted)
 		}

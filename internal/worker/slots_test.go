@@ -49,3 +49,13 @@ func TestEachThreadOccupiesASlot(t *testing.T) {
 	w.setState(threaded, workerproto.StateUploading)
 	require.Equal(t, workerproto.StateEncoding, third.state)
 }
+
+func TestThreadedAttemptWaitsForAllOfItsSlots(t *testing.T) {
+	w := &Worker{slots: 2}
+	first, threaded, third := addWaitingAttempt(w, 1, true), addWaitingAttempt(w, 2, true), addWaitingAttempt(w, 1, true)
+	require.Equal(t, workerproto.StateWaiting, threaded.state, "it would exceed the lent cores")
+	require.Equal(t, workerproto.StateWaiting, third.state)
+	w.setState(first, workerproto.StateUploading)
+	require.Equal(t, workerproto.StateEncoding, threaded.state)
+	require.Equal(t, workerproto.StateWaiting, third.state)
+}

@@ -71,7 +71,7 @@ func (s *Scheduler) startAttempt(g *segment, sized assignment, w *worker) *attem
 		s.counters.Slices++
 	}
 	a := s.addAttempt(w, sized)
-	a.hadFreeSlot = w.freeAt <= s.now
+	a.hadFreeSlot = w.slotsFreeAt[a.threads-1] <= s.now
 	a.isInherited = slices.Contains(w.heldBundles, sized.Bundle)
 	a.isFirstTry = !g.hasLostPart && !s.isLateStart(g, s.now)
 	s.bindAttempt(a, g)

@@ -84,6 +84,25 @@ func TestThreadsReplaceSlicesThatWouldDecodeMuchTwice(t *testing.T) {
 	}
 }
 
+func TestSaturatedWorkerGetsThreadsOnSlotsThatAreFreeTogether(t *testing.T) {
+	costs := NewCodecCosts()
+	costs[decodeIndex] *= 4
+	f := newLadderFixture(t, costs, 2, 6*time.Second)
+	f.addLadder(240, ladderTimeout, false)
+	first := f.takeActions()[0]
+	require.Equal(t, 2, first.Threads)
+	var actions []Action
+	for start := f.time; len(actions) == 0 && f.time < time.Minute; actions = f.advance(TickInterval) {
+		f.heartbeats[1] = []Progress{{first.Bundle, (f.time + TickInterval - start).Seconds() * speedups[2] / 6}}
+		if f.time-start == 3*time.Second {
+			f.addLadder(240, ladderTimeout, false)
+		}
+	}
+	require.Equal(t, encoding, f.workers[0].attempts[0].phase, "the next bundle is assigned ahead")
+	require.Equal(t, 2, actions[0].Threads)
+	require.Equal(t, wholeSegment, actions[0].Bundle.Slice)
+}
+
 func TestOnlyTheLostSliceIsRetriedInShorterSlices(t *testing.T) {
 	f := newLadderFixture(t, NewPixelCosts(), 1, slices.Repeat([]time.Duration{5 * time.Second}, 4)...)
 	f.addLadder(120, ladderTimeout, false)

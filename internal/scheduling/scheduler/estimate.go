@@ -65,7 +65,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	}
 	// Retries and late starts need extra slices, but say nothing about the capacity for new segments.
 	if a.Renditions&^g.open == 0 && a.isFirstTry {
-		s.model.learnEfficiency(s.model.estimateUsefulWork(g, a.Renditions, a.Slice), slotWork*a.share)
+		s.model.learnEfficiency(s.model.estimateUsefulWork(g, a.Renditions, a.Slice), slotWork*a.share+a.idleWork)
 	}
 	w.uploadTime = smoothDelay(w.uploadTime, s.now-a.endsAt)
 	s.recordProvenSpeed(a)

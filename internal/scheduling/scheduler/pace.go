@@ -52,7 +52,7 @@ func (s *Scheduler) reviewPace(w *worker) {
 	m := &w.pace
 	work, seconds, previous := m.work, m.seconds, m.previousDeviation
 	m.work, m.seconds, m.previousDeviation = 0, 0, 0
-	if work == 0 || !w.isMeasured() || w.isPenalized || len(w.streams) > 0 {
+	if work == 0 || !w.isMeasured() || w.isPenalized || w.speed < w.reportedSpeed || len(w.streams) > 0 {
 		return
 	}
 	m.previousDeviation = math.Log(work / seconds / w.reportedSpeed)
@@ -83,6 +83,7 @@ func (s *Scheduler) changeSpeed(w *worker, factor float64) {
 			a.recentElapsed = 4 * initialEvidence
 			a.recentExpected = a.recentElapsed * w.reportedSpeed * a.expectedSeconds / a.work
 		}
-		a.hasSpeedChange = a.hasSpeedChange || isExcused && a.phase != uploading
+		// An encode without progress may be in the hidden queue of a worker with false slots.
+		a.hasSpeedChange = a.hasSpeedChange || isExcused && (a.phase == waiting || a.phase == encoding && a.fraction > 0)
 	}
 }

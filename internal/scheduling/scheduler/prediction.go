@@ -102,14 +102,15 @@ func (s *Scheduler) estimateSlowdown(w *worker) float64 {
 	return slowdown
 }
 
-// predictAttempts replays the worker's queue: it sets each attempt's endsAt, and the worker's freeAt.
+// predictAttempts replays the worker's queue: it sets each attempt's endsAt, and when the worker's slots are free.
 func (s *Scheduler) predictAttempts(w *worker) {
-	slotCount, ends := max(1, w.getBundleSlots()), s.slotEnds[:0]
+	slotCount, ends, hasWaiting := max(1, w.getBundleSlots()), s.slotEnds[:0], false
 	for _, a := range w.attempts {
 		if a.phase == uploading {
 			continue
 		}
-		if a.phase == waiting && len(ends) < slotCount {
+		threads := min(a.threads, slotCount)
+		if a.phase == waiting && !hasWaiting && len(ends)+threads <= slotCount {
 			a.phase, a.observedAt = encoding, max(s.now, a.assignedAt+w.fetchTime)
 			a.encodingSince = a.observedAt
 			a.recentElapsed, a.recentExpected, a.expectedSeconds = initialEvidence, initialEvidence, s.estimateEncodeSeconds(a)
@@ -129,17 +130,32 @@ func (s *Scheduler) predictAttempts(w *worker) {
 			}
 			continue
 		}
-		slot := slices.Index(ends, slices.Min(ends))
-		a.startsAt = max(ends[slot], a.assignedAt+w.fetchTime)
+		hasWaiting, ends = true, s.sortSlotEnds(ends, slotCount)
+		taken := ends[len(ends)-slotCount:][:threads]
+		a.startsAt = max(taken[threads-1], a.assignedAt+w.fetchTime)
 		a.endsAt = a.startsAt + toDuration(s.estimateEncodeSeconds(a))
-		ends[slot] = a.endsAt
+		for index := range taken {
+			taken[index] = a.endsAt
+		}
 	}
-	w.freeAt, w.freeSlotCount = s.now, slotCount-len(ends)
-	if len(ends) >= slotCount {
-		slices.Sort(ends)
-		w.freeAt = ends[len(ends)-slotCount]
+	w.freeSlotCount = slotCount - len(ends)
+	// A worker does not count the slots of its streams, and would not wait for the others.
+	if w.threadLimit = min(slotCount, s.tuning.MaxThreads); len(w.streams) > 0 {
+		w.threadLimit = min(w.threadLimit, max(1, w.freeSlotCount))
 	}
-	s.slotEnds = ends
+	slotCount = min(slotCount, len(ends)+w.threadLimit) // Further free slots make no difference.
+	s.slotEnds = s.sortSlotEnds(ends, slotCount)
+	copy(w.slotsFreeAt[:], s.slotEnds[len(s.slotEnds)-slotCount:])
+	w.freeAt = w.slotsFreeAt[0]
+}
+
+// sortSlotEnds adds the free slots to the ends of the occupied ones.
+func (s *Scheduler) sortSlotEnds(ends []time.Duration, slotCount int) []time.Duration {
+	for len(ends) < slotCount {
+		ends = append(ends, s.now)
+	}
+	slices.Sort(ends)
+	return ends
 }
 
 // reviewAttempts hedges the worker's attempts that are predicted late, and aborts those that cannot finish in time.

@@ -36,10 +36,10 @@ func (s *Scheduler) preemptForLowestRendition() {
 		if !s.canAttempt(g, w) || !slices.Contains(w.attempts, victim) {
 			continue
 		}
-		freeAt := w.freeAt
-		w.freeAt = s.now
+		freeAt, threadLimit := w.freeAt, w.threadLimit
+		w.freeAt, w.threadLimit = s.now, 1
 		sized, found := s.sizeAssignment(g, job.LowestRendition, w)
-		if w.freeAt = freeAt; !found {
+		if w.freeAt, w.threadLimit = freeAt, threadLimit; !found {
 			failureCount++
 			continue
 		}

@@ -30,6 +30,8 @@ const (
 type assignment struct {
 	job.Bundle
 	threads int
+	// idleWork is what its slots could have done while they wait for the last of them.
+	idleWork float64
 	// wasteShare is the extra work of running the whole run in this way, relative to its work.
 	wasteShare float64
 }
@@ -56,12 +58,7 @@ func (s *Scheduler) canFitOnePart(g *segment, run job.Bundle, w *worker) bool {
 	share := g.layout.countFrames(media.Slice{Start: start, End: start + 1}) / float64(max(1, g.info.FrameCount))
 	work := (s.model.costs[decodeIndex]*g.layout.repeatedPixels[start] + share*s.model.estimateUsefulWork(g, job.NewRenditionSet(run.Renditions.GetFirst()), wholeSegment)) * g.content.factor
 	availableTime := g.deadline - s.tuning.DeadlineMargin - max(w.freeAt, s.now+w.fetchTime) - w.estimateUpload()
-	return work <= availableTime.Seconds()*s.getSpeed(w)*speedups[s.countThreads(w)]
-}
-
-// countThreads returns the most threads that the worker's next attempt can have.
-func (s *Scheduler) countThreads(w *worker) int {
-	return min(max(w.freeSlotCount, 1), s.tuning.MaxThreads)
+	return work <= availableTime.Seconds()*s.getSpeed(w)*speedups[w.threadLimit]
 }
 
 // findMissingRun returns the first missing parts of the lowest job, and the jobs that miss them too.
@@ -150,7 +147,14 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, runWork float64, w *
 		frameWork -= s.model.costs[sliceIndex] * slicePixels
 	}
 	frameWork = (frameWork - decodeCost*g.layout.repeatedPixels[run.Slice.Start]) / max(1, g.layout.countFrames(run.Slice))
-	isSlow, maxThreads := g.isSlow(), s.countThreads(w)
+	isSlow, maxThreads := g.isSlow(), w.threadLimit
+	// An attempt starts once all of its slots are free, and leaves the earlier ones idle until then.
+	var waitTimes [MaxThreadCount + 1]time.Duration
+	var idleWorks [MaxThreadCount + 1]float64
+	for threads := 2; threads <= maxThreads; threads++ {
+		waitTimes[threads] = max(0, w.slotsFreeAt[threads-1]-max(w.freeAt, s.now+w.fetchTime))
+		idleWorks[threads] = idleWorks[threads-1] + float64(threads-1)*(waitTimes[threads]-waitTimes[threads-1]).Seconds()*speed
+	}
 	for bundle, work := run, runWork; bundle.Slice.End > run.Slice.Start; bundle.Slice.End-- {
 		if bundle.Slice.End < run.Slice.End {
 			if !s.tuning.Slicing || g.layout.usableStarts&(1<<bundle.Slice.End) == 0 {
@@ -165,8 +169,8 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, runWork float64, w *
 		}
 		for threads := 1; threads <= maxThreads; threads++ {
 			options = append(options, option{
-				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(work/speed/speedups[threads]) + uploadTime,
-				waste: waste + runWork*(float64(threads)/speedups[threads]-1), fetchWork: fetchWork,
+				assignment: assignment{Bundle: bundle, threads: threads, idleWork: idleWorks[threads]}, duration: waitTimes[threads] + toDuration(work/speed/speedups[threads]) + uploadTime,
+				waste: waste + runWork*(float64(threads)/speedups[threads]-1+idleWorks[threads]/work), fetchWork: fetchWork,
 			})
 		}
 	}

@@ -36,7 +36,7 @@ type trust struct {
 // estimateClaimedEnd returns when a new attempt's encode ends if the worker's claims are true.
 func (s *Scheduler) estimateClaimedEnd(a *attempt) time.Duration {
 	w := a.worker
-	return max(w.freeAt, s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(a.work/w.reportedSpeed)
+	return max(w.slotsFreeAt[a.threads-1], s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(a.work/w.reportedSpeed)
 }
 
 // checkEncode is called when an attempt leaves its slot. encodeTime is 0 if it has not finished.

@@ -88,8 +88,11 @@ type worker struct {
 	underusedUntil time.Duration
 	lastAssignedAt time.Duration
 	freeAt         time.Duration // When the next slot is predicted to be free.
-	freeSlotCount  int
-	availableAt    time.Duration // When to check next whether a job should be assigned.
+	// slotsFreeAt continues freeAt with the following slots, up to threadLimit.
+	slotsFreeAt   [MaxThreadCount]time.Duration
+	threadLimit   int
+	freeSlotCount int
+	availableAt   time.Duration // When to check next whether a job should be assigned.
 
 	// A worker is in at most one of Scheduler.available and Scheduler.busy.
 	indexElement *list.Element

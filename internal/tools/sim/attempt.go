@@ -55,8 +55,11 @@ func (w *worker) startEncodes() {
 		}
 	}
 	for _, a := range w.attempts {
-		if freeSlots > 0 && a.isFetched && !a.isEncoding {
-			freeSlots -= a.threads
+		if !a.isFetched || a.isEncoding {
+			continue
+		}
+		hasSlots := freeSlots >= max(1, min(a.threads, w.Slots))
+		if freeSlots -= a.threads; hasSlots {
 			a.isEncoding, a.startedAt, a.previouslyLost = true, w.home.now, w.addThreads(a.threads, 0)
 			w.scheduleEncodeEnd(a.startedAt, int64(a.work)-a.previouslyLost, func() { w.finishEncode(a) })
 		}
