@@ -91,13 +91,12 @@ func TestSaturatedWorkerGetsThreadsOnSlotsThatAreFreeTogether(t *testing.T) {
 	f.addLadder(240, ladderTimeout, false)
 	first := f.takeActions()[0]
 	require.Equal(t, 2, first.Threads)
-	var actions []Action
-	for start := f.time; len(actions) == 0 && f.time < time.Minute; actions = f.advance(TickInterval) {
-		f.heartbeats[1] = []Progress{{first.Bundle, (f.time + TickInterval - start).Seconds() * speedups[2] / 6}}
-		if f.time-start == 3*time.Second {
-			f.addLadder(240, ladderTimeout, false)
-		}
+	for f.available.workerCount == 0 && f.time < time.Minute {
+		f.heartbeats[1] = []Progress{{first.Bundle, (f.time + TickInterval).Seconds() * speedups[2] / 6}}
+		require.Empty(t, f.advance(TickInterval))
 	}
+	f.addLadder(240, ladderTimeout, false)
+	actions := f.takeActions()
 	require.Equal(t, encoding, f.workers[0].attempts[0].phase, "the next bundle is assigned ahead")
 	require.Equal(t, 2, actions[0].Threads)
 	require.Equal(t, wholeSegment, actions[0].Bundle.Slice)
@@ -175,6 +174,18 @@ func TestDecodeAndEncodeCostsAreLearnedFromBundles(t *testing.T) {
 	}
 	outputs := media.NewDefaultLadder().Fit(g.info.Format)
 	require.InEpsilonSlice(t, actual.EstimateWork(nil, *g.info, outputs), f.model.costs.EstimateWork(nil, *g.info, outputs), 0.1)
+}
+
+func TestGainOfThreadsIsLearned(t *testing.T) {
+	m, actual := newCostModel(NewCodecCosts()), [...]float64{1, 1, 1.3, 2.9, 3.6}
+	var previous encodeSample
+	for index := range 2000 {
+		threads := index%MaxThreadCount + 1
+		sample := encodeSample{usage: unitUsage, threads: threads, seconds: 8 / actual[threads] * m.speedups[threads]}
+		m.learnSpeedups(&previous, &sample)
+		previous = sample
+	}
+	require.InEpsilonSlice(t, actual[:], m.speedups[:], 0.03)
 }
 
 func TestExpensiveChannelDoesNotLookLikeASlowWorker(t *testing.T) {

@@ -20,7 +20,7 @@ func smoothDelay(estimate, sample time.Duration) time.Duration {
 
 // getWork returns the attempt's work per unit of its worker's speed and of time.
 func (s *Scheduler) getWork(a *attempt) float64 {
-	return s.model.costs.computeWork(&a.usage) * a.segment.content.factor / (speedups[a.threads] * a.share)
+	return s.model.costs.computeWork(&a.usage) * a.segment.content.factor / (s.model.speedups[a.threads] * a.share)
 }
 
 func (s *Scheduler) recordEncode(a *attempt) {
@@ -33,7 +33,7 @@ func (s *Scheduler) recordEncode(a *attempt) {
 		return
 	}
 	if s.tuning.CostLearning {
-		s.learnEncode(w, content, &encodeSample{usage: a.usage, seconds: seconds * speedups[a.threads] * a.share / content.factor}, seconds)
+		s.learnEncode(w, content, &encodeSample{usage: a.usage, threads: a.threads, seconds: seconds * s.model.speedups[a.threads] * a.share / content.factor}, seconds)
 	}
 	a.work = s.getWork(a)
 	s.recordSpeed(w, a.work/seconds, seconds)
@@ -45,6 +45,7 @@ func (s *Scheduler) recordEncode(a *attempt) {
 
 // learnEncode updates the costs and the content's factor from an encode that has taken the given seconds.
 func (s *Scheduler) learnEncode(w *worker, content *contentCost, sample *encodeSample, seconds float64) {
+	s.model.learnSpeedups(&w.lastSample, sample)
 	s.model.learnCosts(&w.lastSample, sample)
 	w.lastSample = *sample
 	if w.isMeasured() && seconds > timingNoise/encodeNoise {

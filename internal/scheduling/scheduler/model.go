@@ -28,6 +28,8 @@ const (
 	// minEncodeCost keeps an outlier from making a rendition free.
 	minEncodeCost = 0.02
 
+	// speedupLearningRate is the weight of one sample in the gain of a thread count.
+	speedupLearningRate = 0.01
 	// contentLearningRate is the weight of one sample in a channel's content cost.
 	contentLearningRate = 0.15
 )
@@ -43,6 +45,7 @@ type costModel struct {
 	// noiseVariance is the recent mean of the squared errors of the logarithm of a ratio of two encode times.
 	noiseVariance  float64
 	meanLogContent float64 // Of the recent samples' content factors.
+	speedups       [MaxThreadCount + 1]float64
 	contents       map[channel.ID]*contentCost
 
 	// typicalSpeed is assumed for a worker that is not measured yet.
@@ -65,12 +68,14 @@ type contentCost struct {
 // encodeSample is one encode as its worker reported it.
 type encodeSample struct {
 	usage usage
+	// threads is 0 for a sample that says nothing about their gain.
+	threads int
 	// seconds is corrected for threads and content.
 	seconds float64
 }
 
 func newCostModel(costs Costs) costModel {
-	m := costModel{costs: costs, noiseVariance: maxLogError * maxLogError, typicalSpeed: initialSpeed, contents: map[channel.ID]*contentCost{}}
+	m := costModel{costs: costs, speedups: speedups, noiseVariance: maxLogError * maxLogError, typicalSpeed: initialSpeed, contents: map[channel.ID]*contentCost{}}
 	m.costs.normalize()
 	for index, cost := range m.costs {
 		deviation := max(cost/3, 0.03)
@@ -160,6 +165,17 @@ func (m *costModel) learnCosts(previous, current *encodeSample) {
 		m.covariance[row][row] += costDrift * m.initialVariance[row]
 	}
 	m.costs.normalize()
+}
+
+// learnSpeedups compares two consecutive encodes of one worker that differ in their threads.
+func (m *costModel) learnSpeedups(previous, current *encodeSample) {
+	if min(previous.threads, current.threads) == 0 || previous.threads == current.threads || min(previous.seconds, current.seconds) < timingNoise/encodeNoise {
+		return
+	}
+	ratio := current.seconds / previous.seconds * m.costs.computeWork(&previous.usage) / m.costs.computeWork(&current.usage)
+	factor := math.Exp(speedupLearningRate * clampLogError(ratio))
+	m.speedups[current.threads] = min(max(m.speedups[current.threads]/factor, 1), float64(current.threads))
+	m.speedups[previous.threads] = min(max(m.speedups[previous.threads]*factor, 1), float64(previous.threads))
 }
 
 // learnContent takes the ratio of an encode's time to the predicted one. It also pulls the mean of all

@@ -11,7 +11,7 @@ import (
 // MaxThreadCount is the largest number of slots that one attempt occupies.
 const MaxThreadCount = 4
 
-// speedups are FFmpeg's gains from each thread count (journal/bundles-and-slices.md).
+// speedups are FFmpeg's gains from each thread count (journal/bundles-and-slices.md). costModel starts from them.
 var speedups = [MaxThreadCount + 1]float64{1, 1, 1.75, 2.4, 3}
 
 const (
@@ -58,7 +58,7 @@ func (s *Scheduler) canFitOnePart(g *segment, run job.Bundle, w *worker) bool {
 	share := g.layout.countFrames(media.Slice{Start: start, End: start + 1}) / float64(max(1, g.info.FrameCount))
 	work := (s.model.costs[decodeIndex]*g.layout.repeatedPixels[start] + share*s.model.estimateUsefulWork(g, job.NewRenditionSet(run.Renditions.GetFirst()), wholeSegment)) * g.content.factor
 	availableTime := g.deadline - s.tuning.DeadlineMargin - max(w.freeAt, s.now+w.fetchTime) - w.estimateUpload()
-	return work <= availableTime.Seconds()*s.getSpeed(w)*speedups[w.threadLimit]
+	return work <= availableTime.Seconds()*s.getSpeed(w)*s.model.speedups[w.threadLimit]
 }
 
 // findMissingRun returns the first missing parts of the lowest job, and the jobs that miss them too.
@@ -169,8 +169,8 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, runWork float64, w *
 		}
 		for threads := 1; threads <= maxThreads; threads++ {
 			options = append(options, option{
-				assignment: assignment{Bundle: bundle, threads: threads, idleWork: idleWorks[threads]}, duration: waitTimes[threads] + toDuration(work/speed/speedups[threads]) + uploadTime,
-				waste: waste + runWork*(float64(threads)/speedups[threads]-1+idleWorks[threads]/work), fetchWork: fetchWork,
+				assignment: assignment{Bundle: bundle, threads: threads, idleWork: idleWorks[threads]}, duration: waitTimes[threads] + toDuration(work/speed/s.model.speedups[threads]) + uploadTime,
+				waste: waste + runWork*(float64(threads)/s.model.speedups[threads]-1+idleWorks[threads]/work), fetchWork: fetchWork,
 			})
 		}
 	}

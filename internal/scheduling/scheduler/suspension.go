@@ -191,7 +191,7 @@ func (s *Scheduler) computeProbeTimeout(g *segment, probe media.Slice, w *worker
 			totalShare, maxShare = totalShare+share, max(maxShare, share)
 		}
 		for threads := 1; threads <= min(w.slots, s.tuning.MaxThreads) && maxShare > 0; threads++ {
-			wholeSeconds = max(wholeSeconds, speedups[threads]*min(poolSeconds/float64(threads)/totalShare, maxAttemptTime.Seconds()/maxShare))
+			wholeSeconds = max(wholeSeconds, s.model.speedups[threads]*min(poolSeconds/float64(threads)/totalShare, maxAttemptTime.Seconds()/maxShare))
 		}
 	}
 	return min(max(toDuration(wholeSeconds*g.info.ComputeDecodeShare(probe)), s.heartbeatInterval), media.TargetDuration)
