@@ -169,7 +169,7 @@ func (s *server) buildShards() (err error) {
 			ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
 		},
 		Store: s.metadata, Membership: s.membership, Registry: s.registry, GetLadder: s.registry.GetLadder, Dispatcher: s.dispatcher, Admission: s.admission,
-		IsDeletedDuringBan: s.registry.IsDeletedDuringBan, IsOverloaded: s.isOverloaded, OnRecord: s.observeRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
+		IsDeletedDuringBan: s.registry.IsDeletedDuringBan, IsOverloaded: s.admission.IsOverloaded, OnRecord: s.observeRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
-	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
 // Estimates for a server that has not measured its channels yet. They are on the low side, because a
@@ -204,11 +203,6 @@ func (s *server) getSaturation() shedding.Saturation {
 func (s *server) isSaturated() bool {
 	_, isSaturated := s.admission.FindBottleneck()
 	return isSaturated
-}
-
-// isOverloaded reports whether the server is so far behind that it cannot wait for the running jobs to end.
-func (s *server) isOverloaded() bool {
-	return s.isSaturated() && s.admission.GetDelay() > writelatency.Overloaded
 }
 
 func computeWriteLatency(before, after replica.Status) time.Duration {

@@ -53,6 +53,14 @@ func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
 	return WriteLatency, true
 }
 
+// IsOverloaded reports whether the server is so far behind that it cannot wait for its running jobs to end. A link that
+// is nearly full has such a queue now and then, and works it off.
+func (c *Controller) IsOverloaded() bool {
+	resource, isSaturated := c.FindBottleneck()
+	return isSaturated && c.GetDelay() > writelatency.Overloaded &&
+		(resource == CPUQueue || c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration))
+}
+
 // GetDelay returns how long the live channels' work waits for a core, a disk and a link. A single sample may be an outlier, so it is the lower of two.
 func (c *Controller) GetDelay() time.Duration {
 	c.mutex.Lock()

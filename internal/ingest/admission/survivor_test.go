@@ -47,3 +47,14 @@ func TestQueueIsSaturationAfterThreeSamplesUnlessTheSourcesAreAligned(t *testing
 		require.InDelta(t, 0.3, m.GetDelay().Seconds(), 1e-6)
 	}
 }
+
+func TestJobsAreGivenUpAtALongDelayAndLaterForALinkThanForTheCores(t *testing.T) {
+	for usage, expected := range map[Usage][2]bool{{CPUQueue: 0.4}: {false, false}, {CPUQueue: 0.6}: {true, true}, {WriteLatency: 0.6}: {false, true}} {
+		m := newModel(t, 10_000, 0.8)
+		m.addSamples(8*time.Second, Sample{SourceCount: 10})
+		for _, isOverloaded := range expected {
+			m.addSamples(time.Second, Sample{SourceCount: 10, Usage: usage})
+			require.Equal(t, isOverloaded, m.IsOverloaded(), usage)
+		}
+	}
+}

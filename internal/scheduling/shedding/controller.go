@@ -79,8 +79,6 @@ type serverState struct {
 	reportedAt time.Duration
 	// saturatedSince is the time of the first report with a Bottleneck. A later one continues its saturation until saturationEndsAt.
 	saturatedSince, saturationEndsAt time.Duration
-	// shedShare sums the load steps of the latest consecutive reports with a Bottleneck.
-	shedShare float64
 	// incoming is the capacity that other servers have released to this one.
 	incoming float64
 	// abandonedWork and missedWork have accumulated since the last decision.
@@ -182,7 +180,7 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 func (c *Controller) recordReport(now time.Duration, report Report) *serverState {
 	index, found := c.findServer(report.Server)
 	if !found {
-		c.servers = slices.Insert(c.servers, index, &serverState{Report: report, demandShares: history{retention: growthWindow}})
+		c.servers = slices.Insert(c.servers, index, &serverState{Report: report, saturatedSince: now, demandShares: history{retention: growthWindow}})
 	}
 	server := c.servers[index]
 	// A draining server releases all workers at once, and they count again only after their first results.
@@ -194,7 +192,7 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	} else if report.Load.Capacity+report.Load.UnprovenCapacity == 0 && report.Load.WorkerCount > 0 {
 		c.holdLineForSilentWorkers(now, server)
 	}
-	server.recordSaturation(now, &report)
+	server.recordSaturation(now, report.Bottleneck)
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
 	server.Report, server.reportedAt = report, now

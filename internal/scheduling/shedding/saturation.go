@@ -48,11 +48,6 @@ type Saturation struct {
 	CPUShare float64 `json:"cpu_share,omitempty"`
 }
 
-// computeLoadStep returns the share of the sheddable load that a saturated server sheds with one report.
-func (s Saturation) computeLoadStep() float64 {
-	return loadStep * max(1, s.Delay.Seconds()/baseDelay.Seconds())
-}
-
 // localSaturation is one server's response to its own saturation, until its shards have moved or the controller's line has followed.
 type localSaturation struct {
 	isSaturated bool // In the latest report.
@@ -78,7 +73,7 @@ func (s *localSaturation) update(now time.Duration, report *Report) {
 		var demand demandTable
 		demand.addReport(report)
 		curve := demand.buildLoadCurve()
-		s.share = min(s.share, curve.findShare(report.Admitted)) - report.computeLoadStep()
+		s.share = min(s.share, curve.findShare(report.Admitted)) - loadStep*max(1, report.Delay.Seconds()/baseDelay.Seconds())
 		if line := demand.findLine(curve.findWork(s.share)); line.isBeyond(s.line) {
 			s.line = line
 		}
@@ -150,18 +145,17 @@ func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverSt
 				l.recovery /= 2
 			}
 		}
-		var step float64
 		if isNew || now-l.saturatedAt > 2*ReportInterval {
-			l.startedAt, step = now, firstStepShare*l.share
+			l.startedAt, l.share = now, l.share*(1-firstStepShare)
 		}
+		var delay time.Duration
 		for _, server := range servers {
-			if isNew && !isWidespread { // The line catches up with the server's own.
-				step = max(step, server.shedShare)
-			} else if server.Bottleneck != "" {
-				stepCount := max(0, server.Delay-baseDelay).Seconds()/baseDelay.Seconds() + (now-l.startedAt).Seconds()/loadStepRamp.Seconds()
-				step = max(step, stepCount*loadStep*elapsed.Seconds()/ReportInterval.Seconds())
+			if isWidespread || server.Bottleneck == BottleneckCPU { // Where all links are nearly full, each in turn has a long queue.
+				delay = max(delay, server.Delay)
 			}
 		}
+		stepCount := max(0, delay-baseDelay).Seconds()/baseDelay.Seconds() + (now-l.startedAt).Seconds()/loadStepRamp.Seconds()
+		step := stepCount * loadStep * elapsed.Seconds() / ReportInterval.Seconds()
 		l.share = max(0, l.share-step)
 		l.isWidespread = isWidespread || l.isActive && l.isWidespread
 		l.isActive, l.saturatedAt, l.bottleneck = true, now, bottleneck
@@ -187,16 +181,14 @@ func findCPUHeadroom(servers []*serverState) float64 {
 	return max(0, targetCPUShare/max(maxShare, targetCPUShare/2)-1)
 }
 
-// recordSaturation takes each report of the server.
-func (s *serverState) recordSaturation(now time.Duration, report *Report) {
-	if report.Bottleneck == "" {
-		s.shedShare = 0
-		return
-	}
-	if now >= s.saturationEndsAt {
+// recordSaturation takes each report of the server. One that lacks CPU time again soon was only relieved by its own shedding.
+func (s *serverState) recordSaturation(now time.Duration, bottleneck Bottleneck) {
+	if bottleneck != "" && s.Bottleneck == "" && now >= s.saturationEndsAt {
 		s.saturatedSince = now
 	}
-	s.saturationEndsAt, s.shedShare = now+saturationHold, s.shedShare+report.computeLoadStep()
+	if bottleneck == BottleneckCPU {
+		s.saturationEndsAt = now + saturationHold
+	}
 }
 
 // isClusterSaturated returns Directive.IsSaturated.
