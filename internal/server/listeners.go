@@ -63,6 +63,28 @@ func setDeadlines(next http.Handler) http.Handler {
 	})
 }
 
+// reserveStack grows the new goroutine of an HTTP/2 request to 16 KiB while it has few frames. The runtime's
+// time for a growth is per frame, and a playlist request would otherwise grow at 30 frames and again at 40.
+func reserveStack(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 2 {
+			enterLargeFrame(-1)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// enterLargeFrame touches its frame only for an index of 0 or more, which keeps the compiler from removing it.
+//
+//go:noinline
+func enterLargeFrame(index int) byte {
+	if index < 0 {
+		return 0
+	}
+	var frame [8 << 10]byte
+	return frame[index]
+}
+
 // limitHeader makes maxHeaderBytes exact. net/http accepts 4 KiB more, but a smaller setting would lower the limit of HTTP/2.
 func limitHeader(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -113,7 +135,7 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	httpServer := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: newConnContext, ConnState: s.trackConn,
+		Handler: reserveStack(handler), TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: newConnContext, ConnState: s.trackConn,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),
