@@ -39,7 +39,10 @@ type feed struct {
 	failedWorkers             []WorkerID
 	lostCount                 int
 	hasInputError             bool
-	isQueued                  bool
+	// isLowestAbandoned is set from a part of the lowest rendition that found no worker to its next stream, and isSurplus by reviewSurplus.
+	isLowestAbandoned, isSurplus bool
+	hasNext                      bool // The channel has a later feed.
+	isQueued                     bool
 }
 
 // FeedSegment opens or updates the jobs of a segment with parts. It ignores a feed that is older than the previous one.
@@ -49,6 +52,9 @@ func (s *Scheduler) FeedSegment(now time.Duration, update job.Feed) {
 	f := s.feeds[update.SegmentID]
 	if f == nil {
 		f = &feed{previous: s.feeds[job.SegmentID{Channel: update.Channel, Sequence: update.Sequence - 1}]}
+		if f.previous != nil {
+			f.previous.hasNext, f.isSurplus = true, f.previous.isSurplus
+		}
 		s.feeds[update.SegmentID], s.feedList = f, append(s.feedList, f)
 		s.counters.AddedJobs += uint64(len(update.Outputs))
 	} else if update.Precedes(&f.Feed) {

@@ -192,6 +192,6 @@ func (p *poolTotals) addWorker(s *Scheduler, w *worker, efficiency float64) {
 			p.busySlots += float64(a.threads) * a.share
 		}
 	}
-	p.busySlots += s.countBlockedSlots(w, w.streamLoad)
+	p.busySlots += s.countBlockedSlots(w)
 	p.BusySlotCount = int(math.Round(p.busySlots))
 }

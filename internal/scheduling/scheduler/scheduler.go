@@ -113,10 +113,11 @@ type Scheduler struct {
 	streamUsage     streamUsage
 	hasOldWorkers   bool // As in StreamSupply.
 	spareCapacities capacityIndex
-	// preemptedUntil is the deadline up to which the waiting segments have had their claim on the streams' slots.
-	preemptedUntil time.Duration
-	contendedUntil time.Duration
-	streamSteps    int // As in CountSteps.
+	// starvedTier is the first tier of the waiting jobs that preempt streams, or noTier.
+	starvedTier    tier
+	hasSurplus     bool          // As of the last reviewSurplus.
+	contendedUntil time.Duration // See isContended.
+	streamSteps    int           // As in CountSteps.
 
 	model      costModel
 	transfers  []transfer
@@ -173,6 +174,7 @@ func New(options Options) (*Scheduler, error) {
 		inherited:         map[job.SegmentID][]*attempt{},
 		feeds:             map[job.SegmentID]*feed{},
 		streams:           map[job.StreamID]*stream{},
+		starvedTier:       noTier,
 		model:             newCostModel(*options.Costs),
 	}, nil
 }
@@ -197,6 +199,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.reviewSuspensions()
 	s.reviewStreamLoads()
 	s.reviewFeeds()
+	s.reviewSurplus()
 	s.preemptStreamsForJobs()
 	s.matchFeeds()
 	s.abandonOverdueJobs()
@@ -223,7 +226,7 @@ func (s *Scheduler) reviewWorkers() {
 				if s.isVerySlow(w) && w.freeSlotCount > 0 && s.now-max(w.lastAssignedAt, w.meter.endedAt) > s.leaseDuration && s.hasBacklog() {
 					w.underusedUntil = s.now + staleAge
 				}
-				freeCapacity += speed * min(float64(max(0, w.freeSlotCount)), float64(w.getUsableSlots())-s.countBlockedSlots(w, w.streamLoad))
+				freeCapacity += speed * min(float64(max(0, w.freeSlotCount)), float64(w.getUsableSlots())-s.countBlockedSlots(w))
 			}
 		}
 		if w.indexElement != nil && w.isSlow != (s.getSpeed(w) < s.slowSpeed) {

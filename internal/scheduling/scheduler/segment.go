@@ -56,6 +56,8 @@ type segment struct {
 	// suspension.go describes these.
 	isOversized, hasProbe bool
 	pixelRate             float64
+	// preemptedAt is when streams last had to yield to it.
+	preemptedAt time.Duration
 }
 
 // AddJob opens a job, unless it is past its deadline. If it is open already, it gets the new deadline,

@@ -54,6 +54,7 @@ func (s *Scheduler) startStream(f *feed, planned *streamPlan) {
 		demand: s.estimateDemand(f, planned.Renditions), prerollSeconds: f.estimatePreroll(planned.FirstIndex),
 		partTime: planned.partTime, startedAt: s.now, deliveredAt: s.now,
 	}
+	f.isLowestAbandoned = f.isLowestAbandoned && !st.needed.Contains(0)
 	st.ID, st.SegmentID = s.lastStreamID, f.SegmentID
 	s.counters.Assignments++
 	if st.FirstIndex > 0 || st.EndIndex < media.MaxPartCount {
@@ -191,7 +192,7 @@ func (s *Scheduler) reviewStream(st *stream) {
 // reviewStreamEnd shortens a stream that is behind its source to the parts that it can still deliver in time, so that its successor starts early.
 func (s *Scheduler) reviewStreamEnd(st *stream) {
 	f, rest := st.feed, st.Stream
-	if st.needed == 0 || st.isPreempted || st.steadyLoad < float64(st.Threads) && st.countBacklog() < maxSteadyBacklog {
+	if st.needed == 0 || st.isPreempted || !st.isBehind(verySlowPartFactor) && st.countBacklog() < maxSteadyBacklog {
 		return
 	}
 	rest.FirstIndex, rest.Renditions = st.nextIndex, st.needed
@@ -218,7 +219,7 @@ func (s *Scheduler) mayHedge(st *stream) bool {
 	if st.nextIndex == st.FirstIndex {
 		expectedTime += time.Duration(float64(expectedTime) * (job.LookaheadShare + f.estimateLateSeconds(st.Renditions, 0, st.prerollSeconds)/f.getPartDuration().Seconds()))
 	}
-	return s.tuning.Hedging && !s.isCongested() && s.now-st.deliveredAt > expectedTime+streamHedgeTime &&
+	return s.tuning.Hedging && !s.isCongested() && !f.isSurplus && s.now-st.deliveredAt > expectedTime+streamHedgeTime &&
 		!slices.ContainsFunc(st.feed.streams, func(other *stream) bool { return other.isLate })
 }
 
@@ -233,7 +234,7 @@ func (s *Scheduler) shortenStream(st *stream, endIndex int) {
 func (s *Scheduler) finishStream(st *stream) {
 	s.recordStreamSuccess(st)
 	isCut := st.EndIndex < len(st.feed.Parts) || !st.feed.IsComplete
-	if st.needed = 0; st.reserved == 0 || st.isSucceeded || isCut && !st.isPreempted || st.steadyLoad >= float64(st.Threads) {
+	if st.needed = 0; st.reserved == 0 || st.isSucceeded || isCut && !st.isPreempted || st.isSaturated && !st.isWhole() {
 		s.removeStream(st)
 	} else {
 		s.updateWorkerLoad(st.worker)

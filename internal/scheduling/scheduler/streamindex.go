@@ -21,7 +21,7 @@ type capacityIndex struct {
 }
 
 func computeCapacityBucket(capacity float64) int {
-	return min(int(capacityBucketsPerOctave*math.Log2(max(capacity/minSpeed, 1))), capacityBucketCount-1)
+	return min(max(int(capacityBucketsPerOctave*math.Log2(max(capacity/minSpeed, 1))), 0), capacityBucketCount-1)
 }
 
 func (x *capacityIndex) removeWorkers() {

@@ -10,7 +10,7 @@ import (
 
 // A stream keeps its worker for a whole segment, but mostly waits for parts. Its load is the slots that it uses on average.
 // Bundles get the rest, and the worker's kernel divides a core equally between the two. So a core is shared only while
-// streams need at most half of it; a smaller rest is stranded, unless another stream fits into it.
+// the streams keep up with that; otherwise its rest is stranded, unless another stream fits into it.
 
 // maxSteadyBacklog is the number of saved parts that a stream in real time has not delivered.
 const maxSteadyBacklog = 2
@@ -27,29 +27,34 @@ const minBundleShare = 0.5
 // The memory of a stream, in bytes: its process, and for each pixel of the source and of the outputs (journal/stream-admission.md).
 const streamBaseMemory, sourcePixelMemory, outputPixelMemory = 20 << 20, 20, 60
 
-// divideSlots returns the slots that streams with the given load leave to bundles, and the share of a core that each has.
-func divideSlots(slotCount int, streamLoad float64) (bundleSlots int, share float64) {
-	if streamLoad == 0 {
-		return slotCount, 1
+// divideSlots returns the slots that the worker's streams leave to bundles, and the share of a core that each has.
+func (w *worker) divideSlots() (bundleSlots int, share float64) {
+	slotCount := float64(w.getUsableSlots())
+	if w.streamLoad == 0 {
+		return w.getUsableSlots(), 1
 	}
-	rest := float64(slotCount) - streamLoad
-	if bundleSlots = int(math.Round(max(0, rest))); bundleSlots == 0 {
+	rest := max(0, slotCount-w.streamLoad)
+	count := math.Round(rest)
+	if count*fillShare > rest && w.maxThreadLoad*streamWorkMargin > slotCount/(math.Ceil(w.streamLoad)+count) {
+		count--
+	}
+	if count == 0 {
 		return 0, 1
 	}
-	return bundleSlots, min(1, rest/float64(bundleSlots))
+	return int(count), min(1, rest/count)
 }
 
-// countBlockedSlots returns the slots that streams with the given load use, strand or keep free. The more of the pool's work
+// countBlockedSlots returns the slots that the worker's streams use, strand or keep free. The more of the pool's work
 // consists of streams, the fewer bundles there are for the rest of a shared core.
-func (s *Scheduler) countBlockedSlots(w *worker, streamLoad float64) float64 {
-	if streamLoad == 0 {
+func (s *Scheduler) countBlockedSlots(w *worker) float64 {
+	if w.streamLoad == 0 {
 		return 0
 	}
 	slotCount := w.getUsableSlots()
-	bundleSlots, share := divideSlots(slotCount, streamLoad)
+	bundleSlots, share := w.divideSlots()
 	blocked := float64(slotCount) - float64(bundleSlots)*share
 	streamShare := s.streamUsage.getStreamShare()
-	return streamReserve*streamLoad + blocked + streamShare*streamShare*(math.Ceil(blocked)-blocked)
+	return streamReserve*w.streamLoad + blocked + streamShare*streamShare*(math.Ceil(blocked)-blocked)
 }
 
 // streamUsage holds the recent means of sums over the workers, in work per second.
@@ -78,7 +83,7 @@ func (s *Scheduler) reviewStreamLoads() {
 	for index := 0; index < len(s.workers) && s.streamUsage.blocked+float64(len(s.streams)) >= 1; index++ {
 		w := s.workers[index]
 		speed := s.getSpeed(w)
-		blocked := speed * s.countBlockedSlots(w, w.streamLoad)
+		blocked := speed * s.countBlockedSlots(w)
 		current.blocked, current.bundles = current.blocked+blocked, current.bundles+speed*float64(min(len(w.attempts), w.slots))
 		for _, st := range w.streams {
 			if st.reserved != 0 && st.feed.lostCount == 0 && !st.isPreempted {
@@ -95,12 +100,12 @@ func (s *Scheduler) reviewStreamLoads() {
 }
 
 func (w *worker) getBundleSlots() int {
-	bundleSlots, _ := divideSlots(w.getUsableSlots(), w.streamLoad)
+	bundleSlots, _ := w.divideSlots()
 	return bundleSlots
 }
 
 func (w *worker) getBundleShare() float64 {
-	_, share := divideSlots(w.getUsableSlots(), w.streamLoad)
+	_, share := w.divideSlots()
 	return share
 }
 
@@ -122,17 +127,20 @@ func (st *stream) countBacklog() int {
 	return max(0, min(st.EndIndex, len(st.feed.Parts))-st.nextIndex)
 }
 
+// isWhole reports whether the stream has all parts of its segment.
+func (st *stream) isWhole() bool { return st.FirstIndex == 0 && st.EndIndex == media.MaxPartCount }
+
 // isBehind reports whether the stream's latest part has taken over factor times its duration.
 func (st *stream) isBehind(factor float64) bool {
 	return st.partTime.Seconds() > factor*st.feed.getPartDuration().Seconds()
 }
 
 // computeStreamLoad returns the slots whose cores or memory a stream of the renditions takes in real time.
-func (s *Scheduler) computeStreamLoad(w *worker, f *feed, renditions job.RenditionSet, threadCount int) float64 {
+func (s *Scheduler) computeStreamLoad(w *worker, f *feed, renditions job.RenditionSet, threadCount int, margin float64) float64 {
 	if renditions == 0 {
 		return 0
 	}
-	threadLoad := min(1, f.sumWork(renditions)/(s.getSpeed(w)*speedups[threadCount]))
+	threadLoad := min(1, margin*f.sumWork(renditions)/(s.getSpeed(w)*speedups[threadCount]))
 	return max(threadLoad*float64(threadCount), s.computeMemoryLoad(f, renditions, threadCount))
 }
 
@@ -160,18 +168,18 @@ func (f *feed) estimateLateSeconds(renditions job.RenditionSet, backlog int, pre
 
 // updateWorkerLoad derives the loads of the worker's streams again.
 func (s *Scheduler) updateWorkerLoad(w *worker) {
-	w.streamLoad = 0
+	w.streamLoad, w.maxThreadLoad = 0, 0
 	for _, st := range w.streams {
 		f, prerollSeconds := st.feed, 0.0
 		if st.nextIndex == st.FirstIndex {
 			prerollSeconds = st.prerollSeconds
 		}
-		st.steadyLoad = s.computeStreamLoad(w, f, st.reserved, st.Threads)
+		st.steadyLoad = s.computeStreamLoad(w, f, st.reserved, st.Threads, f.getLoadMargin())
 		st.load = addCatchUpLoad(st.steadyLoad, f.estimateLateSeconds(st.reserved, st.countBacklog()-maxSteadyBacklog, prerollSeconds), media.TargetDuration/2, st.Threads)
 		if lateCount := st.countBacklog() - maxSteadyBacklog + 1; st.reserved == 0 && lateCount > 0 {
-			st.load = s.computeStreamLoad(w, f, st.Renditions, st.Threads) * float64(lateCount) * f.getPartDuration().Seconds() / (media.TargetDuration / 2).Seconds()
+			st.load = s.computeStreamLoad(w, f, st.Renditions, st.Threads, 1) * float64(lateCount) * f.getPartDuration().Seconds() / (media.TargetDuration / 2).Seconds()
 		}
-		w.streamLoad += st.load
+		w.streamLoad, w.maxThreadLoad = w.streamLoad+st.load, max(w.maxThreadLoad, st.steadyLoad/float64(st.Threads))
 		pace := s.getSpeed(w) * speedups[st.Threads] / f.sumWork(st.Renditions)
 		st.usefulWork, st.isSaturated = st.demand*min(1, pace), pace < fillShare
 	}

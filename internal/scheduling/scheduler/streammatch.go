@@ -88,13 +88,14 @@ func (s *Scheduler) matchFeed(f *feed) bool {
 		}
 		if request.mayPreempt = s.tuning.Preemption; best.worker == nil {
 			best = s.selectStreamPlan(best, request, s.appendWorkersInTurn(candidates, f, maxExhaustiveCount))
-		} else if best.isCut && lowest == 0 || best.Renditions != request.Renditions && request.FirstIndex == 0 && !s.hasIdleSlots {
+		} else if best.lacksMargin || best.isCut && request.isEssential() || best.Renditions != request.Renditions && (request.FirstIndex == 0 || f.IsProtected) && !s.hasIdleSlots {
 			best = s.selectStreamPlan(best, request, candidates)
 		}
 	}
 	if best.worker == nil && request.FirstIndex < len(f.Parts) {
 		waitTime := f.getCutoff(request.FirstIndex, job.NewRenditionSet(lowest)) - s.now
 		if waitTime < minPartWait && (lowest > 0 || len(candidates) > 0 || waitTime < s.tuning.DeadlineMargin) {
+			f.isLowestAbandoned = f.isLowestAbandoned || lowest == 0
 			for rendition := range missing.All() { // They then resume together, with one decode.
 				s.abandonPart(f, rendition, request.FirstIndex)
 			}

@@ -18,9 +18,11 @@ const (
 	// streamOmissionCost is that of leaving a rendition to another stream, besides the second decode.
 	streamOmissionCost = 0.3
 	// slowdownCost is that of sharing a core with a bundle, which was sized without the stream.
-	slowdownCost = 0.1
+	slowdownCost = 0.3
 	// speedCost is that of a worker of typical speed. It leaves the fast ones to the streams that no other keeps up with.
 	speedCost = 0.15
+	// missingMarginCost is that of a protected channel's stream without any slot; it falls to 0 as the slots reach protectedMargin.
+	missingMarginCost = 10
 	// moveCost is that of a worker that has not had the channel's previous stream.
 	moveCost = 0.05
 	// idleStrandedShare is what a stranded rest of a core counts for while many slots are idle.
@@ -32,6 +34,10 @@ const (
 const (
 	// streamWorkMargin covers the variation of a part's work.
 	streamWorkMargin = 1.1
+	// protectedMargin multiplies the work of a protected channel. Once its large stream has lost its worker, a full pool may have no room for it.
+	protectedMargin = 1.2
+	// maxCrowdingLoss is the share of a core that a thread loses on a worker full of streams, whose parts arrive at the same instants.
+	maxCrowdingLoss = 0.12
 	// Streams are added to a worker up to fillShare of its slots, and stay up to maxStayShare. The difference is the noise of the estimates.
 	fillShare, maxStayShare = 0.96, 1.02
 	// A stream that starts behind its source needs the slots to catch up within catchUpTime, except for catchUpTolerance of the worker's.
@@ -55,10 +61,11 @@ type streamRequest struct {
 // streamPlan is one way to run missing parts on one worker.
 type streamPlan struct {
 	streamRequest
-	worker     *worker // Nil if there is no plan.
-	load, cost float64
-	partTime   time.Duration
-	isCut      bool // It ends before the missing parts do.
+	worker      *worker // Nil if there is no plan.
+	load, cost  float64
+	partTime    time.Duration
+	lacksMargin bool // Of protectedMargin.
+	isCut       bool // It ends before the missing parts do.
 }
 
 // isEssential reports whether the request has a lowest rendition, or is for a protected channel.
@@ -119,10 +126,30 @@ func (w *worker) estimateStrandedSlots(streamLoad float64) float64 {
 	return maxStrandedSlots * (1 - math.Exp(-rest/maxStrandedSlots))
 }
 
+// estimateCrowdedShare returns the most of a core that one thread gets beside streams that compute at the same instants.
+func (w *worker) estimateCrowdedShare(streamLoad float64) float64 {
+	if slotCount := float64(w.getUsableSlots()); slotCount > 1 && len(w.streams) > 1 {
+		return 1 - maxCrowdingLoss*min(1, max(0, 4*streamLoad/slotCount-3))
+	}
+	return 1
+}
+
+// getLoadMargin returns the factor by which a channel's streams get more than their work needs.
+func (f *feed) getLoadMargin() float64 {
+	if f.IsProtected {
+		return protectedMargin
+	}
+	return 1
+}
+
 // precedes reports whether a stream of f from firstIndex on would continue st, and so take over its share of the worker.
-// A stream that is slower than its source needs all of that share until its last part.
+// A stream that is slower than its source needs all of that share until it ends.
 func (st *stream) precedes(f *feed, firstIndex int) bool {
-	return (st.feed == f.previous || st.feed == f && st.EndIndex <= firstIndex) && (!st.isSaturated || st.countBacklog() == 0) && st.countBacklog() <= maxSteadyBacklog
+	if st.feed != f.previous && (st.feed != f || st.EndIndex > firstIndex) {
+		return false
+	}
+	backlog := st.countBacklog()
+	return backlog == 0 || backlog == 1 && st.isWhole() || backlog <= maxSteadyBacklog && !st.isSaturated
 }
 
 func (w *worker) hasOtherStreams(f *feed, firstIndex int) bool {
@@ -153,10 +180,17 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 	freeSlots, bundleThreads := slotCount-w.sumOtherLoads(f, request.FirstIndex), w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)
 	work, speed, preemptedSlots := f.sumWork(request.Renditions), s.getSpeed(w), 0.0
 	timing, maxLoad := s.newStreamTiming(request, w), freeSlots-(1-fillShare)*(slotCount-freeSlots)
+	var ownLoad float64
 	for _, st := range w.streams {
 		if st.precedes(f, request.FirstIndex) {
 			timing.startsAt, maxLoad = max(timing.startsAt, st.estimateEnd()), freeSlots+(maxStayShare-1)*slotCount
+			ownLoad += st.steadyLoad * maxStayShare
 		}
+	}
+	if request.getTier() > s.starvedTier { // Free slots are for the waiting jobs.
+		maxLoad = min(maxLoad, ownLoad)
+	} else if count := s.countPrecedingThreads(request, w); count > 0 {
+		maxLoad = min(maxLoad, max(ownLoad, maxLoad-float64(count)))
 	}
 	if request.mayPreempt {
 		preemptedSlots, bundleThreads = s.sumPreemptibleLoads(request, w), bundleThreads-s.countPreemptibleThreads(request, w)
@@ -172,7 +206,7 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 	}
 	for request.Threads = 1; request.Threads <= min(w.getUsableSlots(), s.tuning.MaxThreads); request.Threads++ {
 		threads := float64(request.Threads)
-		planned := streamPlan{streamRequest: request, worker: w, load: s.computeStreamLoad(w, f, request.Renditions, request.Threads)}
+		planned := streamPlan{streamRequest: request, worker: w, load: s.computeStreamLoad(w, f, request.Renditions, request.Threads, 1)}
 		if planned.load > maxLoad+preemptedSlots {
 			break
 		}
@@ -182,11 +216,13 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 		if lateSeconds > 0 && catchUpLoad > maxLoad+preemptedSlots+catchUpTolerance*slotCount {
 			break
 		}
+		marginLoad := f.getLoadMargin() * work * threads / (speed * speedups[request.Threads])
 		if request.mayPreempt {
-			planned.load = max(planned.load, min(freeSlots+preemptedSlots, addCatchUpLoad(planned.load, lateSeconds, f.getPartDuration(), request.Threads)))
+			desiredLoad := addCatchUpLoad(max(planned.load, marginLoad), lateSeconds, f.getPartDuration(), request.Threads)
+			planned.load = max(planned.load, min(freeSlots+preemptedSlots, desiredLoad))
 			slots = max(slots, planned.load)
 		}
-		share := min(1, slots/(threads+float64(bundleThreads)))
+		share := min(w.estimateCrowdedShare(slotCount-slots+planned.load), slots/(threads+float64(bundleThreads)))
 		planned.partTime = toDuration(streamWorkMargin * work * f.getPartDuration().Seconds() / (speed * speedups[request.Threads] * share))
 		planned.partTime = max(planned.partTime, timing.transferTime)
 		timing.partTime = planned.partTime
@@ -197,13 +233,16 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 		if s.isContended() && !request.isEssential() && planned.estimateUsefulShare() < minUsefulShare {
 			continue
 		}
-		if planned.cost += threads/speedups[request.Threads] - 1; share < 1 && bundleThreads > 0 {
+		if planned.cost += threads/speedups[request.Threads] - 1; slots < threads+float64(bundleThreads) && bundleThreads > 0 {
 			planned.cost += slowdownCost
+		}
+		if missingSlots := marginLoad - min(slots, threads*share); f.IsProtected && missingSlots > 0 {
+			planned.cost, planned.lacksMargin = planned.cost+missingMarginCost*missingSlots/marginLoad, true
 		}
 		if request.mayPreempt {
 			planned.cost += s.estimatePreemptionCost(&planned, planned.load-maxLoad)
 		}
-		if best = selectPlan(best, planned); !planned.isCut && share < 1 && bundleThreads == 0 {
+		if best = selectPlan(best, planned); !planned.isCut && slots < threads && bundleThreads == 0 {
 			break // Further threads would get no core.
 		}
 	}

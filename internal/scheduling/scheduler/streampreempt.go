@@ -21,44 +21,17 @@ const (
 	maxOverload, relievedLoad = 1.12, 0.95
 	// preemptedPrerollCost is the cost of one second that a preempted stream's successor takes to decode its preroll, which endangers its first part.
 	preemptedPrerollCost = 2
+	// essentialVictimCost is that of a stream that loses a lowest rendition, or any of a protected channel. Any other victim is better.
+	essentialVictimCost = 100
 )
 
-// A tier groups the jobs that are shed together. The highest tier is shed first.
-type tier int
+// getTier returns the tier with which the request may preempt: that of its highest rendition.
+func (r *streamRequest) getTier() tier { return r.feed.getTier(r.Renditions.GetLast()) }
 
-// computeTier puts the lowest renditions before all others, and within both groups the protected channels first.
-func computeTier(isProtected bool, rendition int) tier {
-	switch {
-	case rendition == 0 && isProtected:
-		return 0
-	case rendition == 0 || isProtected:
-		return tier(1 + rendition)
-	}
-	return tier(1 + media.MaxRenditionCount + rendition)
-}
-
-func (f *feed) getTier(rendition int) tier { return computeTier(f.IsProtected, rendition) }
-
-// claim is the position in the shed order of a job that needs room.
-type claim struct {
-	tier tier
-	// rank is set for a stream of the lowest rendition, whose channels the cut line does not order.
-	rank *job.Rank
-}
-
-func (r *streamRequest) getClaim() claim {
-	if r.Renditions == job.LowestRendition {
-		return claim{tier: r.feed.getTier(0), rank: &r.feed.Rank}
-	}
-	return claim{tier: r.feed.getTier(r.Renditions.GetLast())}
-}
-
-// selectKeptRenditions returns the renditions of a stream that are not shed before the claim. Channels of equal priority and viewers do not preempt each other.
-func (c claim) selectKeptRenditions(st *stream) (kept job.RenditionSet) {
-	rank := &st.feed.Rank
-	isOutranked := c.rank != nil && cmp.Or(cmp.Compare(c.rank.Priority, rank.Priority), cmp.Compare(c.rank.Viewers, rank.Viewers)) > 0
+// selectKeptRenditions returns the reserved renditions that are not shed before a tier.
+func (st *stream) selectKeptRenditions(claim tier) (kept job.RenditionSet) {
 	for rendition := range st.reserved.All() {
-		if other := st.feed.getTier(rendition); other < c.tier || other == c.tier && !isOutranked {
+		if st.feed.getTier(rendition) <= claim {
 			kept |= job.NewRenditionSet(rendition)
 		}
 	}
@@ -66,9 +39,9 @@ func (c claim) selectKeptRenditions(st *stream) (kept job.RenditionSet) {
 }
 
 // computePreemptibleLoad returns the slots that a claim can take from a stream.
-func (s *Scheduler) computePreemptibleLoad(c claim, st *stream) float64 {
-	if kept := c.selectKeptRenditions(st); kept != st.reserved {
-		return max(0, st.load-s.computeStreamLoad(st.worker, st.feed, kept, st.Threads))
+func (s *Scheduler) computePreemptibleLoad(claim tier, st *stream) float64 {
+	if kept := st.selectKeptRenditions(claim); kept != st.reserved {
+		return max(0, st.load-s.computeStreamLoad(st.worker, st.feed, kept, st.Threads, st.feed.getLoadMargin()))
 	}
 	return 0
 }
@@ -76,22 +49,22 @@ func (s *Scheduler) computePreemptibleLoad(c claim, st *stream) float64 {
 func (s *Scheduler) sumPreemptibleLoads(request streamRequest, w *worker) (load float64) {
 	for _, st := range w.streams {
 		if !st.precedes(request.feed, request.FirstIndex) {
-			load += s.computePreemptibleLoad(request.getClaim(), st)
+			load += s.computePreemptibleLoad(request.getTier(), st)
 		}
 	}
 	return load
 }
 
 // isPreemptible reports whether a bundle yields to a claim. Its own lowest rendition, if any, must have time for a retry.
-func (s *Scheduler) isPreemptible(c claim, a *attempt) bool {
+func (s *Scheduler) isPreemptible(claim tier, a *attempt) bool {
 	g := a.segment
-	return g != nil && a.phase != uploading && a.endsAt > s.now+s.tuning.DeadlineMargin && computeTier(g.isProtected, a.Renditions.GetLast()) > c.tier &&
-		c.tier < computeTier(false, 1) && (!a.Renditions.Contains(0) || g.deadline-s.now > s.tuning.UrgentTime)
+	return g != nil && a.phase != uploading && a.endsAt > s.now+s.tuning.DeadlineMargin && computeTier(g.isProtected, a.Renditions.GetLast()) > claim &&
+		claim < firstOptionalTier && (!a.Renditions.Contains(0) || g.deadline-s.now > s.tuning.UrgentTime)
 }
 
 func (s *Scheduler) countPreemptibleThreads(request streamRequest, w *worker) (count int) {
 	for _, a := range w.attempts {
-		if s.isPreemptible(request.getClaim(), a) {
+		if s.isPreemptible(request.getTier(), a) {
 			count += a.threads
 		}
 	}
@@ -117,39 +90,41 @@ func (st *stream) estimateResumeWork() float64 {
 
 // selectStreamVictims returns the first streams of a worker in the shed order that leave a claim the missing slots.
 // The slice is valid until the next call.
-func (s *Scheduler) selectStreamVictims(c claim, w *worker, missingSlots float64, isExempt func(*stream) bool) []*stream {
+func (s *Scheduler) selectStreamVictims(claim tier, w *worker, missingSlots float64, isExempt func(*stream) bool) []*stream {
 	victims := s.victimBuffer[:0]
 	for _, st := range w.streams {
-		if !isExempt(st) && s.computePreemptibleLoad(c, st) > 0 {
+		if !isExempt(st) && s.computePreemptibleLoad(claim, st) > 0 {
 			victims = append(victims, st)
 		}
 	}
 	slices.SortStableFunc(victims, compareShedOrder)
 	count := 0
 	for ; count < len(victims) && missingSlots > 0; count++ {
-		missingSlots -= s.computePreemptibleLoad(c, victims[count])
+		missingSlots -= s.computePreemptibleLoad(claim, victims[count])
 	}
 	s.victimBuffer = victims
 	return victims[:count]
 }
 
 func (s *Scheduler) selectPlanVictims(planned *streamPlan, missingSlots float64) []*stream {
-	return s.selectStreamVictims(planned.getClaim(), planned.worker, missingSlots, func(st *stream) bool { return st.precedes(planned.feed, planned.FirstIndex) })
+	return s.selectStreamVictims(planned.getTier(), planned.worker, missingSlots, func(st *stream) bool { return st.precedes(planned.feed, planned.FirstIndex) })
 }
 
 // estimateVictimCost prefers few victims, of a high tier, whose successors start at a keyframe.
-func (s *Scheduler) estimateVictimCost(c claim, victims []*stream) (cost float64) {
+func (s *Scheduler) estimateVictimCost(claim tier, victims []*stream) (cost float64) {
 	for _, st := range victims {
-		cost += cutSeconds + 1/float64(1+st.feed.getTier(st.reserved.GetLast())-c.tier)
+		if cost += cutSeconds + 1/float64(1+st.feed.getTier(st.reserved.GetLast())-claim); st.feed.getTier(st.reserved.GetLast()) < firstOptionalTier {
+			cost += essentialVictimCost
+		}
 		cost += preemptedPrerollCost * st.estimateResumeWork() / s.getSpeed(st.worker)
 	}
 	return cost
 }
 
 func (s *Scheduler) estimatePreemptionCost(planned *streamPlan, missingSlots float64) float64 {
-	cost := s.estimateVictimCost(planned.getClaim(), s.selectPlanVictims(planned, missingSlots))
+	cost := s.estimateVictimCost(planned.getTier(), s.selectPlanVictims(planned, missingSlots))
 	for _, a := range planned.worker.attempts {
-		if s.isPreemptible(planned.getClaim(), a) {
+		if s.isPreemptible(planned.getTier(), a) {
 			cost += (cutSeconds + a.fraction) / float64(planned.worker.slots)
 		}
 	}
@@ -158,15 +133,15 @@ func (s *Scheduler) estimatePreemptionCost(planned *streamPlan, missingSlots flo
 
 // preemptForStream makes room for a plan that may preempt.
 func (s *Scheduler) preemptForStream(planned *streamPlan) {
-	w, c := planned.worker, planned.getClaim()
+	w, claim := planned.worker, planned.getTier()
 	getFreeSlots := func() float64 {
 		return float64(w.getUsableSlots()) - w.sumOtherLoads(planned.feed, planned.FirstIndex) - planned.load
 	}
 	for _, st := range s.selectPlanVictims(planned, -getFreeSlots()) {
-		s.preemptStream(st, c.selectKeptRenditions(st), len(st.feed.Parts))
+		s.preemptStream(st, st.selectKeptRenditions(claim), len(st.feed.Parts))
 	}
 	for _, a := range slices.Backward(w.attempts) {
-		if s.isPreemptible(c, a) && float64(w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)) > getFreeSlots() {
+		if s.isPreemptible(claim, a) && float64(w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)) > getFreeSlots() {
 			s.counters.Preemptions++
 			s.cancelAttempt(a)
 		}
@@ -178,7 +153,7 @@ func (s *Scheduler) preemptStream(st *stream, kept job.RenditionSet, endIndex in
 	s.counters.Preemptions++
 	st.reserved, st.isPreempted = kept, true
 	switch {
-	case st.needed == 0 && kept == 0, st.needed != 0 && endIndex <= st.nextIndex:
+	case kept == 0 && (st.needed == 0 || st.feed.isSurplus), st.needed != 0 && endIndex <= st.nextIndex:
 		s.cancelStream(st)
 		return
 	case st.needed != 0 && endIndex < st.EndIndex:
@@ -207,21 +182,45 @@ func (s *Scheduler) relieveWorker(w *worker) {
 	}
 }
 
-// preemptStreamsForJobs frees one slot for each waiting segment whose lowest rendition, or any of a protected channel, is about to miss its deadline.
+// preemptStreamsForJobs frees slots for each waiting segment whose lowest rendition, or any of a protected channel, is about to miss its deadline.
 func (s *Scheduler) preemptStreamsForJobs() {
-	previousLimit := s.preemptedUntil
-	s.preemptedUntil = s.now + s.tuning.UrgentTime + s.leaseDuration
+	s.starvedTier = noTier
 	if len(s.streams) == 0 || !s.tuning.Preemption {
 		return
 	}
-	for _, g := range s.queue[s.queue.findIndex(previousLimit):s.queue.findIndex(s.preemptedUntil)] {
-		if c := (claim{tier: computeTier(g.isProtected, g.pending.GetFirst())}); c.tier < computeTier(false, 1) && !g.isHandedOver {
-			s.freeBundleSlot(c)
+	for _, g := range s.queue {
+		rendition, timeout := g.pending.GetFirst(), g.deadline-s.now
+		claim := computeTier(g.isProtected, rendition)
+		if claim >= firstOptionalTier || g.isHandedOver || !g.isProtected && !s.isLateStart(g, s.now) {
+			continue
+		}
+		encodeTime := toDuration(s.estimateMissingWork(g, rendition) / s.model.typicalSpeed)
+		if !s.isLateStart(g, s.now+encodeTime) || s.now-g.queuedAt < maxChoiceTime {
+			continue
+		}
+		if !s.hasIdleSlots {
+			s.starvedTier = min(s.starvedTier, claim)
+		}
+		if s.now-g.preemptedAt > s.leaseDuration || g.preemptedAt == 0 {
+			g.preemptedAt = s.now
+			for range min(1+encodeTime/max(timeout-s.leaseDuration, s.leaseDuration), MaxThreadCount) {
+				s.freeBundleSlot(claim)
+			}
 		}
 	}
 }
 
-func (s *Scheduler) freeBundleSlot(c claim) {
+// countPrecedingThreads returns the threads of the worker's bundles that no stream of the request may slow down.
+func (s *Scheduler) countPrecedingThreads(request streamRequest, w *worker) (count int) {
+	for _, a := range w.attempts {
+		if a.segment != nil && a.phase != uploading && computeTier(a.segment.isProtected, a.Renditions.GetLast()) < min(request.getTier(), firstOptionalTier) {
+			count += a.threads
+		}
+	}
+	return count
+}
+
+func (s *Scheduler) freeBundleSlot(claim tier) {
 	var best []*stream
 	var leastCost float64
 	for range min(maxExhaustiveCount, len(s.workers)) {
@@ -229,16 +228,16 @@ func (s *Scheduler) freeBundleSlot(c claim) {
 		w := s.workers[s.streamCursor]
 		// divideSlots rounds to the nearest slot.
 		missingSlots := w.streamLoad - float64(w.getUsableSlots()-w.getBundleSlots()) + minBundleShare
-		victims := s.selectStreamVictims(c, w, missingSlots, func(*stream) bool { return false })
+		victims := s.selectStreamVictims(claim, w, missingSlots, func(*stream) bool { return false })
 		for _, st := range victims {
-			missingSlots -= s.computePreemptibleLoad(c, st)
+			missingSlots -= s.computePreemptibleLoad(claim, st)
 		}
-		if cost := s.estimateVictimCost(c, victims); len(victims) > 0 && missingSlots <= 0 && s.acceptsStreams(w) && (best == nil || cost < leastCost) {
+		if cost := s.estimateVictimCost(claim, victims); len(victims) > 0 && missingSlots <= 0 && s.acceptsStreams(w) && (best == nil || cost < leastCost) {
 			best, leastCost = slices.Clone(victims), cost
 		}
 	}
 	for _, st := range best {
-		f, kept := st.feed, c.selectKeptRenditions(st)
+		f, kept := st.feed, st.selectKeptRenditions(claim)
 		dropped := st.needed &^ kept
 		s.preemptStream(st, kept, len(f.Parts))
 		for rendition := range dropped.All() { // They would otherwise take the slot again before the job.

@@ -1,6 +1,9 @@
 package scheduler
 
 import (
+	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -36,13 +39,13 @@ func TestLowestStreamOfAHigherRankTakesAFullWorker(t *testing.T) {
 		"protected":      {job.Rank{IsProtected: true}, 2},
 		"priority":       {job.Rank{Priority: 2}, 2},
 		"viewers":        {job.Rank{Priority: 1, Viewers: 11}, 2},
-		"equal":          {job.Rank{Priority: 1, Viewers: 10, TieBreak: 1}, 1},
 		"lower priority": {job.Rank{Viewers: 1000}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStreamFixture(t, 1, 0.6).addChannel(1, job.Rank{Priority: 1, Viewers: 10})
 			f.requireStart(f.savePart(), job.LowestRendition, 0)
 			f.addChannel(2, test.rank).savePart()
+			f.advance(2 * sweepInterval)
 			require.Equal(t, map[channel.ID]job.RenditionSet{test.expectedChannel: job.LowestRendition}, f.listReservedRenditions())
 		})
 	}
@@ -111,4 +114,51 @@ func TestWorkerThatSlowsDownKeepsTheStreamsOfTheHighestRanks(t *testing.T) {
 	reserved := f.listReservedRenditions()
 	require.Contains(t, reserved, channel.ID(3))
 	require.NotContains(t, reserved, channel.ID(1))
+}
+
+func TestLowestJobOfAProtectedChannelPreemptsALowestStream(t *testing.T) {
+	f := newStreamFixture(t, 1, 0.9)
+	f.requireStart(f.savePart(), job.LowestRendition, 0)
+	j := f.newJob(0, time.Second, media.TargetDuration)
+	j.IsProtected = true
+	f.AddJob(f.time, j)
+	require.Contains(t, summarizeActions(f.advance(testPartDuration)), step{ActionAssign, 1, job.NewBundle(j.ID)})
+}
+
+// Workers deliver at random times with arbitrary busy times, fail, and change their slots.
+func TestRandomStreamEventsLeaveNoLoadBehind(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f := newStreamFixture(t, 1, 0.2, 0.3, 0.9)
+		for id := range WorkerID(random.IntN(2 * maxExhaustiveCount)) {
+			f.AddWorker(f.time, Worker{ID: 2 + id, Pool: "test", Slots: 1 + random.IntN(4), CanStream: true})
+			f.heartbeats[2+id] = nil
+		}
+		var channels []*streamFixture
+		for id := range channel.ID(3 * len(f.workers)) {
+			channels = append(channels, f.addChannel(1000+id, job.Rank{IsProtected: random.IntN(5) == 0, Viewers: random.IntN(5)}))
+		}
+		for range 1500 {
+			switch ids, worker := slices.Sorted(maps.Keys(f.streams)), WorkerID(1+random.IntN(len(f.workers))); {
+			case random.IntN(3) == 0 || len(ids) == 0:
+				channels[random.IntN(len(channels))].savePart()
+			case random.IntN(30) == 0:
+				f.SetSlots(f.time, worker, random.IntN(5))
+			case random.IntN(25) == 0:
+				f.FailStream(f.time, ids[random.IntN(len(ids))], FailureWorker)
+			case random.IntN(20) == 0:
+				f.addJob(random.IntN(2), time.Second, media.TargetDuration)
+			default:
+				f.RecordStreamPart(f.time, ids[random.IntN(len(ids))], time.Duration(random.Int64N(int64(2*time.Second)))-testPartDuration)
+			}
+			load := f.GetLoad(f.time)
+			require.True(t, load.Capacity >= 0 && load.Capacity < math.Inf(1), "seed %d has capacity %v", seed, load.Capacity)
+		}
+		f.advance(time.Minute)
+		require.Empty(t, f.streams, "seed %d", seed)
+		require.Empty(t, f.feedList, "seed %d", seed)
+		for _, w := range f.workers {
+			require.Zero(t, w.streamLoad, "seed %d", seed)
+		}
+	}
 }

@@ -59,8 +59,9 @@ type worker struct {
 	heldBundles []job.Bundle
 	canStream   bool
 	streams     []*stream
-	relievedAt  time.Duration
-	streamLoad  float64 // In slots; see streamload.go.
+	// streamLoad is in slots, and maxThreadLoad is the most of one thread; see streamload.go.
+	streamLoad, maxThreadLoad float64
+	relievedAt                time.Duration // By relieveWorker.
 
 	lease
 	trust
