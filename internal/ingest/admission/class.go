@@ -17,8 +17,8 @@ const (
 	// levelEssential has the reads of one cache. A client whose read waits opens another connection, so its handshake must not pass them.
 	levelEssential
 	levelSheddable
-	// levelWorkerHandshake follows all transfers, because a worker whose transfer waits opens another connection, which costs more.
-	levelWorkerHandshake
+	// levelHandshake has the handshakes beyond their shares. It follows all transfers, because a client whose transfer waits opens another connection, which costs more.
+	levelHandshake
 	levelStart
 	// levelSurplus has what exceeds the guaranteed share of its class.
 	levelSurplus
@@ -46,7 +46,7 @@ const (
 	ClassArchive
 	// ClassHandshake is the TLS handshake of a publisher, a viewer or an operator.
 	ClassHandshake
-	// ClassWorkerHandshake is that of a worker. The lowest rendition needs few workers, and a survivor's own have their connections.
+	// ClassWorkerHandshake is that of a worker. Its share gives the workers of a failed server one connection each, for the lowest rendition.
 	ClassWorkerHandshake
 	classViewer
 	// classReload is the response to a blocking reload. One commit can wake any number of them.
@@ -65,7 +65,7 @@ const (
 	bytesPerResponseCost = 64 << 10
 )
 
-// guaranteedShare of the cores is the least that the viewers, and each kind of handshake, get before the higher renditions.
+// guaranteedShare of the cores is the least that the viewers get before the higher renditions.
 const guaranteedShare = 0.2
 
 type classPolicy struct {
@@ -84,13 +84,13 @@ type classPolicy struct {
 
 var classPolicies = [classCount]classPolicy{
 	ClassSource:          {level: levelSource, cost: transferCost},
-	ClassHandshake:       {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelWorkerHandshake, timeout: timing.Failover},
+	ClassHandshake:       {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
 	ClassWorker:          {level: levelLowest, cost: transferCost},
 	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelStart, timeout: timing.Failure / 2},
 	ClassAdmin:           {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus},
 	classViewer:          {level: levelEssential, cost: requestCost, share: guaranteedShare, surplusLevel: levelSurplus, timeout: media.TargetDuration},
 	classReload:          {level: levelLowest, cost: responseCost, share: guaranteedShare, surplusLevel: levelSurplus},
-	ClassWorkerHandshake: {level: levelWorkerHandshake, cost: handshakeCost, share: guaranteedShare, surplusLevel: levelSurplus, timeout: timing.Failover},
+	ClassWorkerHandshake: {level: levelLowest, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
 	ClassSheddable:       {level: levelSheddable, cost: transferCost, timeout: timing.Failure, isPromoted: true},
 	ClassStart:           {level: levelStart, cost: transferCost},
 	ClassArchive:         {level: levelArchive, cost: requestCost, timeout: media.TargetDuration},

@@ -61,7 +61,7 @@ func (s *busyServer) runRound() []Class {
 
 func TestRequestsStartInTheOrderOfTheirClasses(t *testing.T) {
 	runBusyServer(t, func(t *testing.T, s *busyServer) {
-		expected := []Class{ClassSource, ClassWorker, classViewer, ClassSheddable, ClassWorkerHandshake, ClassStart, ClassArchive}
+		expected := []Class{ClassSource, ClassWorker, classViewer, ClassSheddable, ClassStart, ClassArchive}
 		for _, class := range slices.Backward(expected) {
 			s.sendRequests(class, int(roundTime/classPolicies[class].cost))
 		}
@@ -72,7 +72,7 @@ func TestRequestsStartInTheOrderOfTheirClasses(t *testing.T) {
 }
 
 func TestFloodGetsOnlyItsGuaranteedShareBeforeTheHigherRenditions(t *testing.T) {
-	for _, class := range []Class{classViewer, classReload, ClassHandshake, ClassAdmin, ClassJoin} {
+	for _, class := range []Class{classViewer, classReload, ClassHandshake, ClassWorkerHandshake, ClassAdmin, ClassJoin} {
 		runBusyServer(t, func(t *testing.T, s *busyServer) {
 			guaranteedCount := int(classPolicies[class].share * float64(4*time.Second/classPolicies[class].cost))
 			s.sendRequests(class, guaranteedCount+100)
@@ -111,7 +111,6 @@ func TestCoreWaitRisesWhileNothingStartsAndIgnoresWhatLiveChannelsDoNotNeed(t *t
 	runBusyServer(t, func(t *testing.T, s *busyServer) {
 		s.sendRequests(ClassStart, 1)
 		s.sendRequests(ClassArchive, 1)
-		s.sendRequests(ClassWorkerHandshake, 1)
 		time.Sleep(time.Second)
 		require.Zero(t, s.GetCoreWait())
 		s.sendRequests(ClassSheddable, 1)
