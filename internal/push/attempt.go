@@ -108,9 +108,9 @@ func (p *Publisher) runAttempt(ctx context.Context, cancel context.CancelFunc, a
 		return outcome
 	case <-answered:
 	}
-	isDelivered := body.getDeliveredSize() == body.size
+	mayLinger := body.getDeliveredSize() == body.size && attempt.Index > 0 // A first segment can take over while its client is connected.
 	attempt.StartTime, attempt.UploadEndTime = body.detach()
-	if attempt.isUnsent = attempt.StartTime.IsZero(); !attempt.isUnsent && (!isDelivered || len(outcomes) > 0) {
+	if attempt.isUnsent = attempt.StartTime.IsZero(); !attempt.isUnsent && (!mayLinger || len(outcomes) > 0) {
 		cancel()
 		return <-outcomes
 	}

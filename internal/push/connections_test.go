@@ -72,9 +72,10 @@ func (p *serverPair) publishSegments(t *testing.T, count int, saveTime time.Dura
 }
 
 func TestRefusedAndAbandonedHedgesKeepTheirConnection(t *testing.T) {
-	for refusesHedges, expectedUploadCount := range map[bool]int{true: 5, false: 10} {
+	for refusesHedges, expectedUploadCount := range map[bool]int{true: 6, false: 11} {
 		nettest.Run(t, 1, func(t *testing.T, network *nettest.Network) {
 			pair := startServerPair(t, network, refusesHedges)
+			pair.publishSegments(t, 1, 0)
 			pair.publishSegments(t, 5, 1800*time.Millisecond)
 			require.EqualValues(t, expectedUploadCount, pair.uploadCount.Load())
 			require.EqualValues(t, 2, pair.dialCount.Load())

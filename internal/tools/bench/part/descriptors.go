@@ -21,13 +21,13 @@ func CountConnections(plan *scenario.Plan, hasWorkers bool) int {
 	}
 	for _, channel := range plan.Channels {
 		for _, broadcast := range channel.Broadcasts {
-			addMember(broadcast.Start, broadcast.End, broadcast.Exit, 2) // One more while an upload is hedged.
+			addMember(broadcast.Start, broadcast.End, broadcast.Exit, 2) // The second is for hedges.
 		}
 	}
 	for index := 0; hasWorkers && index < len(plan.Workers); index++ {
 		worker := &plan.Workers[index]
-		// The control stream, and a download and an upload for each slot.
-		addMember(worker.Start, worker.GetStopTime(), worker.Exit, 1+2*worker.Slots)
+		// The control stream, an idle connection to the successor, and a download and an upload for each slot.
+		addMember(worker.Start, worker.GetStopTime(), worker.Exit, 2+2*worker.Slots)
 	}
 	peak, current := 0, 0
 	for _, change := range changes {

@@ -35,7 +35,7 @@ func TestWorkerEventsGoToThePartOfTheirChannel(t *testing.T) {
 }
 
 func TestSilentWorkersKeepTheirDescriptors(t *testing.T) {
-	for exit, expected := range map[scenario.Exit]int{scenario.ExitReset: 300, scenario.ExitSilent: 600} {
+	for exit, expected := range map[scenario.Exit]int{scenario.ExitReset: 400, scenario.ExitSilent: 800} {
 		plan := &scenario.Plan{Duration: time.Minute}
 		for range 100 {
 			plan.Workers = append(plan.Workers,
@@ -44,6 +44,6 @@ func TestSilentWorkersKeepTheirDescriptors(t *testing.T) {
 		}
 		require.Equal(t, expected, CountConnections(plan, true))
 		require.Zero(t, CountConnections(plan, false))
-		require.Equal(t, expected/300, CountRequiredParts(plan, true, 3, 1500))
+		require.Equal(t, expected/400, CountRequiredParts(plan, true, 3, 1500))
 	}
 }
