@@ -54,6 +54,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [metadata-safe-start](metadata-safe-start.md): starting an etcd member whose disk may be old
 - [metadata-dead-member](metadata-dead-member.md): restarts beside a dead member
 - [metadata-integrity](metadata-integrity.md): detecting damaged metadata
+- [failover-delay](failover-delay.md): the slowest source per fault, and lateness that closes no connection
 - [failover](failover.md): what failed when everything ran under load
 - [handover-deadlines](handover-deadlines.md): deadlines across a change of owner
 - [short-segments](short-segments.md): gaps with short segments after a failure

@@ -469,6 +469,7 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | --- | --- |
 | `fakeCluster` in `push` | It answers the query with 405, like release 0.4, unless the server is paused. |
 | `TestStalledAttemptsTimeOutAndAreRepeated` | The second attempt starts at 0.5 s instead of 1 s, with its query. It still ends at 11 s. |
+| `TestSilentWorkersKeepTheirDescriptors` | A worker has four connections instead of three. The numbers of parts are the same. |
 | `TestRefusedHedgesBackOff` | Exact times of a new policy. A refusal no longer postpones the next segment's hedge, which only saved handshakes. `TestRefusedAndAbandonedHedgesKeepTheirConnection` counts those. |
 
 ## Workers that move ahead of shards

@@ -16,9 +16,13 @@ import (
 )
 
 func (s *server) buildHealth() error {
+	var members []cluster.ServerID
+	for _, member := range s.config.Members {
+		members = append(members, cluster.ComputeServerID(member.Name))
+	}
 	s.health = health.New(health.Options{
 		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.newPeerLister(),
-		FindDistantPeer: s.findDistantPeer, CanConnect: s.credentials.CanConnect,
+		Members: members, FindDistantPeer: s.findDistantPeer, CanConnect: s.credentials.CanConnect,
 		IsSilent: func(id cluster.ServerID) bool {
 			view, _ := s.membership.GetView()
 			return view.IsDown(id) && view.HasQuorum && view.GetSelf().IsEligible()
@@ -29,26 +33,19 @@ func (s *server) buildHealth() error {
 		},
 		CountSentBytes: s.environment.CountSentBytes, Format: &s.format,
 		IsStarved: s.newStarvationCheck(), LacksCPUTime: s.lacksCPUTime.Load,
-		OnReport: s.newReportHandler(),
+		OnReport: s.applyHealthReport,
 		Logger:   s.logger,
 	})
 	return nil
 }
 
-// newReportHandler returns health.Options.OnReport. The clients of a failed peer arrive before any sample shows their load, and
-// a long run queue silences the probes too. So a loaded server orders its requests from its first accusation on, and does not
-// give up its quorum early, which would cost all its workers and shards (journal/survivors.md).
-func (s *server) newReportHandler() func(health.Report) {
-	var burstEndsAt time.Duration
-	return func(report health.Report) {
-		if view, _ := s.membership.GetView(); view.HasQuorum && s.isStarted.Load() {
-			if len(report.Accusations[view.Self]) > 0 && s.admission.IsLoaded() {
-				burstEndsAt = monotonic.Now() + timing.Failover
-			}
-			report.IsIsolated = report.IsIsolated && monotonic.Now() >= burstEndsAt && !s.admission.LacksCPUHeadroom()
-		}
-		s.membership.SetHealth(report)
+// applyHealthReport implements health.Options.OnReport. A long run queue silences the probes of all peers together, so a server
+// without CPU headroom does not give up its quorum early, which would cost all its workers and shards (journal/survivors.md).
+func (s *server) applyHealthReport(report health.Report) {
+	if view, _ := s.membership.GetView(); view.HasQuorum && s.isStarted.Load() {
+		report.IsIsolated = report.IsIsolated && !s.admission.LacksCPUHeadroom()
 	}
+	s.membership.SetHealth(report)
 }
 
 // prepareForTakeovers gives this process all its processors whenever a server stops being eligible, until ctx ends.

@@ -191,7 +191,7 @@ func (s *server) checkReadiness() error {
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum
-	case s.metadata.HasStalledMember():
+	case s.metadata.HasStalledMember() && !s.membership.IsLate():
 		return errors.New("etcd member is catching up")
 	}
 	// The remaining conditions apply to the whole cluster during a failover. If they made every

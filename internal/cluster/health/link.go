@@ -12,8 +12,9 @@ type tick int64
 
 const (
 	// A link is bad once maxLateCount probes within windowTicks were late. Fewer can be one stall of a busy machine.
-	maxLateCount = 3
-	windowTicks  = tick(2 * timing.Failure / timing.Tick)
+	maxLateCount      = 3
+	windowTicks       = tick(2 * timing.Failure / timing.Tick)
+	probeTimeoutTicks = tick(probeTimeout / timing.Tick)
 	// A link is clean after cleanTicks without a late probe. In a busy cluster, bursts fill each link in turn.
 	cleanTicks = tick(timing.Session / timing.Tick)
 	// stallTicks equals the silence after which the membership gives up on a server in any case.
@@ -55,6 +56,8 @@ type link struct {
 	queues     queueMeter
 	// isFailed lasts from a stall to the end of its accusation, unless either end is at fault and the peer's probes still arrive.
 	isFailed bool
+	// isRefused is set if the latest probe's connection has failed within the probe's timeout, which no load explains.
+	isRefused bool
 	// isMisdirected is set if another server has answered the latest probe.
 	isMisdirected bool
 	// explainedAt is the latest tick at which either end was known to be at fault. The earlier late probes are no sign of load.
@@ -79,6 +82,14 @@ func (l *link) isStalled(now tick) bool { return l.lateSince > 0 && now-l.lateSi
 
 // isUnanswered reports whether the peer has neither answered in time nor sent a probe for failureTicks.
 func (l *link) isUnanswered(now tick) bool { return l.lateSince > 0 && now-l.heardAt >= failureTicks }
+
+// hasCrashed reports whether the peer refuses probes, and has sent none for their timeout.
+func (l *link) hasCrashed(now tick) bool { return l.isRefused && now-l.heardAt >= probeTimeoutTicks }
+
+// hasFailedWith reports whether both links fell silent at the same time, and in the same way.
+func (l *link) hasFailedWith(other *link) bool {
+	return l.isRefused == other.isRefused && max(l.heardAt-other.heardAt, other.heardAt-l.heardAt) <= probeTimeoutTicks+1
+}
 
 func (l *link) isClean(now tick) bool {
 	return l.dials == 0 && l.countLateProbes(now) == 0 && (l.lateTicks[0] <= l.explainedAt || now-l.lateTicks[0] >= cleanTicks)

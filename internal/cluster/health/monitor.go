@@ -8,8 +8,10 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -29,6 +31,8 @@ const MinAccuserCount = 2
 type Options struct {
 	Self   cluster.ServerID
 	Client *peer.StreamClient
+	// Members are the servers that run etcd.
+	Members []cluster.ServerID
 	// ListPeers returns the peer URL of each server to probe. Those servers must probe this one too.
 	ListPeers func() map[cluster.ServerID]string
 	// FindDistantPeer, if set, returns the peer URL for VerifyLink. It is empty if a fault of either server explains a silence.
@@ -68,6 +72,8 @@ type Monitor struct {
 	report          Report
 	hasLateLinks    bool
 	isStarved       bool
+	areCoresBusy    bool // IsBusy for the cores alone.
+	cpuShortageEnd  tick
 	traffic         traffic
 	totalByteCounts [windowTicks]int64 // By tick, as a ring.
 	// The latest ticks at which most links of this server worked, at which a peer had late links, and at which one accused this server.
@@ -134,7 +140,7 @@ func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
 
 func (m *Monitor) updateReport() {
 	hasSilentLink := false
-	serverCount, cleanCount, workingCount, heardCount := 1, 1, 1, 0 // The first three include this server.
+	serverCount, cleanCount, workingCount, runningCount, heardCount := 1, 1, 1, 1, 0 // The first four include this server.
 	for id, l := range m.links {
 		if m.now-l.heardAt < silenceTicks {
 			heardCount++
@@ -144,6 +150,9 @@ func (m *Monitor) updateReport() {
 		}
 		serverCount++
 		hasSilentLink = hasSilentLink || m.now-l.heardAt >= silenceTicks
+		if m.now-l.heardAt < silenceTicks && !l.isRefused {
+			runningCount++
+		}
 		if l.isClean(m.now) {
 			cleanCount++
 		}
@@ -160,10 +169,11 @@ func (m *Monitor) updateReport() {
 	report := Report{OwnLinks: OwnLinks{
 		HasSilentLink:         hasSilentLink,
 		IsIsolated:            len(m.links) >= MinAccuserCount && heardCount == 0,
-		IsAccusationConfirmed: m.workedAt < m.now && isRecent(m.accusedAt),
+		IsAccusationConfirmed: !m.areCoresBusy && m.workedAt < m.now && isRecent(m.accusedAt),
 		IsSelfAtFault:         !m.traffic.isBusy && m.now-m.workedAt >= silenceTicks && !isRecent(m.peerHadLateLinksAt),
 	}}
 	if report.IsIsolated {
+		report.HasLostPeersTogether = m.hasLostPeersTogether()
 		m.isolatedAt = m.now // After a partition, the connections of one direction may recover first.
 	}
 	report.IsEgressBlocked = report.IsSelfAtFault && !isRecent(m.respondedAt) && !isRecent(m.isolatedAt)
@@ -174,8 +184,9 @@ func (m *Monitor) updateReport() {
 		if isExplained {
 			l.explainedAt = m.now
 		}
-		if l.countLateProbes(m.now) >= maxLateCount && !l.isExcused(m.now) &&
-			(wasAccused || !m.hasLateLinks || (l.isStalled(m.now) || l.isUnanswered(m.now)) && workingCount >= majority) {
+		hasCrashed := l.hasCrashed(m.now) && runningCount >= majority // Its clients may already delay the other links' probes.
+		if l.countLateProbes(m.now) >= maxLateCount && (hasCrashed || !l.isExcused(m.now)) &&
+			(wasAccused || hasCrashed || !m.hasLateLinks || (l.isStalled(m.now) || l.isUnanswered(m.now)) && workingCount >= majority) {
 			l.accusation.extend(m.now, accusationPolicy)
 			if !wasAccused {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)
@@ -183,7 +194,7 @@ func (m *Monitor) updateReport() {
 		}
 		// A silent link fails even with an accused end, because the limit on slow servers may keep that end serving.
 		l.isFailed = l.accusation.isActive(m.now) && (l.isFailed || l.isStalled(m.now)) && (!isExplained || l.isUnanswered(m.now))
-		if l.accusation.isActive(m.now) && workingCount >= majority || m.options.IsSilent != nil && m.options.IsSilent(id) {
+		if l.accusation.isActive(m.now) && (workingCount >= majority || hasCrashed) || m.options.IsSilent != nil && m.options.IsSilent(id) {
 			report.addAccusations(m.options.Self, id)
 		}
 		if m.now-l.heardAt < silenceTicks {
@@ -192,7 +203,24 @@ func (m *Monitor) updateReport() {
 	}
 	slices.Sort(report.Accusations[m.options.Self])
 	report.IsAccused = report.countAccusers(m.options.Self) >= MinAccuserCount && !m.hasLateLinks
+	report.HearsMembers = report.countAccusers(m.options.Self) == 0 && m.hearsMostMembers()
 	m.report = report
+}
+
+// hasLostPeersTogether reports whether another link has failed with the one that was heard last.
+func (m *Monitor) hasLostPeersTogether() bool {
+	links := slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(b.heardAt, a.heardAt) })
+	return slices.ContainsFunc(links[1:], links[0].hasFailedWith)
+}
+
+func (m *Monitor) hearsMostMembers() bool {
+	count := 0
+	for _, id := range m.options.Members {
+		if l := m.links[id]; id == m.options.Self || l != nil && m.now-l.heardAt < stallTicks {
+			count++
+		}
+	}
+	return 2*count > len(m.options.Members)
 }
 
 // IsSlow reports whether enough neighbors accuse the server. Unlike the view, it needs no metadata store.

@@ -72,6 +72,54 @@ func TestSilentPeerIsAccusedBeforeItsLinkHasStalled(t *testing.T) {
 	require.Equal(t, []cluster.ServerID{faulty}, m.report.Accusations[self])
 }
 
+func TestCrashedPeerIsAccusedAlthoughTheOtherLinkIsLate(t *testing.T) {
+	m := newTestMonitor()
+	m.runTicks(1, false)
+	m.links[faulty].isRefused = true
+	for count := range maxLateCount {
+		require.Empty(t, m.report.Accusations, "after %d ticks", count)
+		m.now++
+		m.links[faulty].addLateProbe(m.now)
+		m.links[healthy].addLateProbe(m.now)
+		m.links[healthy].heardAt = m.now
+		m.updateReport()
+	}
+	require.Equal(t, []cluster.ServerID{faulty}, m.report.Accusations[self])
+}
+
+func TestOneAccusationIsNotConfirmedWhileAllServersLackCPUTime(t *testing.T) {
+	for peersLackCPUTime, expected := range map[bool]bool{true: false, false: true} {
+		m := newTestMonitor()
+		m.options.LacksCPUTime = func() bool { return m.now == 1 } // One sample outlasts a quiet one.
+		for range stallTicks {
+			m.now++
+			for _, l := range m.links {
+				l.addLateProbe(m.now)
+				l.heardAt, l.traffic.lacksCPUTime = m.now, peersLackCPUTime
+			}
+			m.accusedAt = m.now
+			m.updateTraffic(0)
+			m.updateReport()
+		}
+		require.Equal(t, expected, m.report.IsAccusationConfirmed)
+	}
+}
+
+func TestPeersAreLostTogetherOnlyAtOneTimeAndInOneWay(t *testing.T) {
+	for _, test := range []struct {
+		earlierTicks        tick
+		isRefused, expected bool
+	}{{0, false, true}, {probeTimeoutTicks, false, true}, {failureTicks, false, false}, {0, true, false}} {
+		m := newTestMonitor()
+		m.runTicks(cleanTicks, false)
+		m.links[faulty].heardAt, m.links[faulty].isRefused = m.now-test.earlierTicks, test.isRefused
+		m.now += silenceTicks
+		m.updateReport()
+		require.True(t, m.report.IsIsolated)
+		require.Equal(t, test.expected, m.report.HasLostPeersTogether, "%+v", test)
+	}
+}
+
 func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {
 	m := newTestMonitor()
 	measureAccusation := func() (duration tick) {

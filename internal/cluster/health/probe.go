@@ -104,7 +104,7 @@ func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL st
 	if isMisdirected && !l.isMisdirected {
 		m.options.Logger.Error("a peer's advertise.peer_url is wrong", "peer", id, "error", err)
 	}
-	l.isMisdirected = isMisdirected
+	l.isMisdirected, l.isRefused = isMisdirected, errors.Is(err, peer.ErrStreamFailed)
 	if l.isProbing = false; err != nil {
 		l.missedAt = m.now
 	}

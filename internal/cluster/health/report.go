@@ -21,12 +21,18 @@ type OwnLinks struct {
 	HasSilentLink bool
 	// IsIsolated is set while nothing arrives from any of at least two peers.
 	IsIsolated bool
+	// HasLostPeersTogether is set with IsIsolated, unless the last peer fell silent alone. The clients of those that had
+	// failed before may be delaying its probes.
+	HasLostPeersTogether bool
+	// HearsMembers is set while probes arrive from most etcd members, this server included, and no peer accuses it. Late
+	// heartbeats then show a slow cluster, in which no other server can have taken this one's work.
+	HearsMembers bool
 	// IsSelfAtFault is set while most links of this server are bad, and most links of each peer are clean.
 	// Accusations must cross the bad links, so two may not arrive together for seconds.
 	IsSelfAtFault bool
 	// IsEgressBlocked is set, with IsSelfAtFault, while the peers' probes arrive but no new call gets a response, not even late.
 	IsEgressBlocked bool
-	// IsAccusationConfirmed is set while most links of this server are bad, and one peer accuses it.
+	// IsAccusationConfirmed is set while most links of this server are bad, and one peer accuses it, unless it lacks CPU time like its neighbors.
 	IsAccusationConfirmed bool
 	// IsAccused is set while MinAccuserCount peers accuse this server although most of its links are clean.
 	IsAccused bool

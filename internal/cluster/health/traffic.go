@@ -52,7 +52,10 @@ func (q *queueMeter) addRoundTrip(roundTrip time.Duration) {
 // updateTraffic takes the bytes that this server has sent since its start. It requires the mutex.
 func (m *Monitor) updateTraffic(totalByteCount int64) {
 	oldest := &m.totalByteCounts[m.now%windowTicks]
-	own := traffic{sentByteCount: totalByteCount - *oldest, lacksCPUTime: m.options.LacksCPUTime != nil && m.options.LacksCPUTime()}
+	if m.options.LacksCPUTime != nil && m.options.LacksCPUTime() {
+		m.cpuShortageEnd = m.now + windowTicks // Late probes count for as long.
+	}
+	own := traffic{sentByteCount: totalByteCount - *oldest, lacksCPUTime: m.now < m.cpuShortageEnd}
 	*oldest = totalByteCount
 	var queuedCount, longQueuedCount, heardCount, confirmingCount, lackingCount int
 	var peerByteCount int64
@@ -75,7 +78,8 @@ func (m *Monitor) updateTraffic(totalByteCount int64) {
 	}
 	own.seesQueues = 2*queuedCount > len(m.links)
 	areLinksBusy := !m.isStarved && 2*confirmingCount > len(m.links) && float64(own.sentByteCount*int64(heardCount)) >= minSentShare*float64(peerByteCount)
-	own.isBusy = areLinksBusy || own.lacksCPUTime && lackingCount > 0 && 2*lackingCount >= heardCount
+	m.areCoresBusy = own.lacksCPUTime && lackingCount > 0 && 2*lackingCount >= heardCount
+	own.isBusy = areLinksBusy || m.areCoresBusy
 	m.traffic = own
 	m.areLinksBusy.Store(areLinksBusy)
 	m.hasLongQueues.Store(own.isBusy && 2*longQueuedCount > len(m.links))

@@ -21,6 +21,10 @@ const (
 	quorumTimeout   = 5 * timing.Failure / 2 // About twice the longest election.
 	// isolationTimeout replaces quorumTimeout while no other server is heard.
 	isolationTimeout = timing.Failure / 2
+	// latenessTimeout replaces it while the probes show that etcd is late for all servers. Giving up the quorum would add
+	// a takeover and the handshakes of all clients to the overload.
+	latenessTimeout = timing.Session
+	maxReportAge    = timing.Failure
 )
 
 // ErrConflict is wrapped by Run's error if another server or process holds this server's ID.
@@ -53,9 +57,10 @@ type heartbeatWriter struct {
 }
 
 func (t *Tracker) sendHeartbeats(ctx context.Context) error {
-	dropQuorum := func() { t.update(func() { t.hasQuorum = false }) }
-	defer dropQuorum()
-	quorumTimer := time.AfterFunc(quorumTimeout, dropQuorum)
+	defer t.update(func() { t.hasQuorum = false })
+	quorumTimer := time.AfterFunc(quorumTimeout, func() { // SetHealth applies the other timeouts.
+		t.update(func() { t.hasQuorum = t.hasQuorum && !t.hasQuorumExpiredLocked() })
+	})
 	defer quorumTimer.Stop()
 	w := heartbeatWriter{Tracker: t}
 	var latency time.Duration // Of all writes since the last periodic heartbeat.
@@ -74,8 +79,8 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 		latency += time.Since(sentAt)
 		switch {
 		case err == nil:
-			quorumTimer.Reset(quorumTimeout)
 			t.confirmQuorum(sentAt)
+			quorumTimer.Reset(quorumTimeout)
 			if isPeriodic {
 				w.checkNeighbors(beat{max(w.stored.revision, w.heartbeatRevision), latency}, previousRevision, neighbors)
 				latency = 0
@@ -96,10 +101,29 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	}
 }
 
+// hasQuorumExpiredLocked applies the timeout that the probes select.
+func (t *Tracker) hasQuorumExpiredLocked() bool {
+	switch {
+	// An election also delays heartbeats, but it leaves the other servers audible.
+	case t.health.IsIsolated && t.health.HasLostPeersTogether && time.Since(t.confirmedAt) > isolationTimeout:
+		return true
+	case t.health.HearsMembers && time.Since(t.reportedAt) < maxReportAge:
+		return time.Since(t.answeredAt) >= latenessTimeout
+	}
+	return time.Since(t.answeredAt) >= quorumTimeout
+}
+
+// IsLate reports whether this server keeps its quorum only because etcd is late for all servers.
+func (t *Tracker) IsLate() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.hasQuorum && time.Since(t.answeredAt) >= quorumTimeout
+}
+
 func (t *Tracker) confirmQuorum(sentAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.confirmedAt = sentAt; !t.hasQuorum {
+	if t.confirmedAt, t.answeredAt = sentAt, time.Now(); !t.hasQuorum {
 		t.hasQuorum = true
 		t.updateViewLocked()
 	}

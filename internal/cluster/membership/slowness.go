@@ -16,7 +16,9 @@ func (t *Tracker) SetHealth(report health.Report) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isChanged := !report.Equals(t.health)
-	t.health = report
+	// The first report after a pause of this process says nothing about the time since.
+	report.HearsMembers = report.HearsMembers && time.Since(t.reportedAt) < maxReportAge
+	t.health, t.reportedAt = report, time.Now()
 	var complaints []complaint
 	for _, id := range report.Accusations[t.view.Self] {
 		complaints = append(complaints, complaint{subject: id})
@@ -29,8 +31,7 @@ func (t *Tracker) SetHealth(report health.Report) {
 		t.self.complaints, isChanged = complaints, true
 		notify.Send(t.wake)
 	}
-	// An election also delays heartbeats, but it leaves the other servers audible.
-	if t.hasQuorum && report.IsIsolated && time.Since(t.confirmedAt) > isolationTimeout {
+	if t.hasQuorum && t.hasQuorumExpiredLocked() {
 		t.hasQuorum, isChanged = false, true
 	}
 	if isChanged {

@@ -68,6 +68,8 @@ type Tracker struct {
 	earlierFailures map[cluster.ServerID]int64
 
 	confirmedAt time.Time // No later than the last heartbeat's commit.
+	answeredAt  time.Time // No earlier than that.
+	reportedAt  time.Time // Of health.
 }
 
 var _ cluster.Membership = (*Tracker)(nil)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/coder/websocket"
 )
+
+// ErrStreamFailed is wrapped by the error of a call whose connection was refused, broken or silent.
+var ErrStreamFailed = errors.New("stream failed")
 
 // StreamClient calls Procedures over one stream per URL, which it opens on demand.
 type StreamClient struct {
@@ -46,7 +50,7 @@ func (c *StreamClient) Call(ctx context.Context, url, procedure string, request 
 		return response.body, nil
 	case <-s.ctx.Done():
 		// The cause is not wrapped, so that a timeout of the stream is not mistaken for the caller's.
-		return nil, fmt.Errorf("call %s at %s: %s", procedure, url, context.Cause(s.ctx).Error())
+		return nil, fmt.Errorf("call %s at %s: %w: %s", procedure, url, ErrStreamFailed, context.Cause(s.ctx).Error())
 	case <-ctx.Done():
 		s.takeCall(callID)
 		s.sendFrame(frame{kind: kindCancel, callID: callID})

@@ -76,11 +76,6 @@ func (c *Controller) HasCPUQueue() bool {
 	return !c.holdsForDuration(pressureDuration, func(m measurement) bool { return m.usage[CPUQueue] <= ComputeLatencyShare(writelatency.Congested) })
 }
 
-// IsLoaded reports whether the channels use so much CPU time that the clients of a failed peer would queue for it.
-func (c *Controller) IsLoaded() bool {
-	return c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom/2
-}
-
 // LacksCPUHeadroom reports whether the cores are busy, or the channels leave too little of them for a burst.
 func (c *Controller) LacksCPUHeadroom() bool {
 	return c.IsCPUBusy() || c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom
