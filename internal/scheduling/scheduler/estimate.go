@@ -37,6 +37,7 @@ func (s *Scheduler) recordEncode(a *attempt) {
 	}
 	a.work = s.getWork(a)
 	s.recordSpeed(w, a.work/seconds, seconds)
+	w.pace.peakSpeed = max(w.pace.peakSpeed, w.speed)
 	// After a wait for a slot, the delay is only an upper bound of the transfer time.
 	if delay := max(0, s.now-a.assignedAt-a.encodeTime); a.hadFreeSlot || delay < w.fetchTime {
 		w.fetchTime = smoothDelay(w.fetchTime, delay)

@@ -24,8 +24,11 @@ const (
 
 // paceMeter follows the progress of all encodes of a worker. A deviation is the logarithm of their pace over its reported speed.
 type paceMeter struct {
-	// work and seconds are the sums of the current heartbeat.
-	work, seconds     float64
+	// work and seconds are the sums since reviewedAt.
+	work, seconds float64
+	reviewedAt    time.Duration
+	// peakSpeed is the highest reported speed that finished encodes have shown. No step exceeds it.
+	peakSpeed         float64
 	previousDeviation float64
 	excusedAt         time.Duration
 }
@@ -50,8 +53,12 @@ func (n *paceNoise) isExceededBy(deviation float64) bool {
 // reviewPace is called after the progress of a heartbeat has been recorded.
 func (s *Scheduler) reviewPace(w *worker) {
 	m := &w.pace
+	// A worker also reports each change of an attempt's state, and an encoder's progress is too coarse for such short intervals.
+	if s.now-m.reviewedAt < s.heartbeatInterval*4/5 {
+		return
+	}
 	work, seconds, previous := m.work, m.seconds, m.previousDeviation
-	m.work, m.seconds, m.previousDeviation = 0, 0, 0
+	m.work, m.seconds, m.previousDeviation, m.reviewedAt = 0, 0, 0, s.now
 	if work == 0 || !w.isMeasured() || w.isPenalized || w.speed < w.reportedSpeed || len(w.streams) > 0 {
 		return
 	}
@@ -63,8 +70,9 @@ func (s *Scheduler) reviewPace(w *worker) {
 	for _, a := range w.attempts {
 		a.paceDeviation = max(a.paceDeviation, deviation)
 	}
-	if w.pool.paceNoise.isExceededBy(deviation) {
-		s.changeSpeed(w, min(max(math.Exp(m.previousDeviation), minSpeedStep), 1/minSpeedStep))
+	factor := min(max(math.Exp(m.previousDeviation), minSpeedStep), max(1, m.peakSpeed/w.reportedSpeed))
+	if w.pool.paceNoise.isExceededBy(deviation) && math.Abs(math.Log(factor)) > minSpeedChange {
+		s.changeSpeed(w, factor)
 		m.previousDeviation = 0
 	}
 }

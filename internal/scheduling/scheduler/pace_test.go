@@ -67,3 +67,19 @@ func TestUsuallyUnevenProgressChangesNoSpeed(t *testing.T) {
 	f.startPacedJob(2*time.Second).reportSpeeds(1, 1.6, 1.6, 1.6, 0.4, 0.4, 0.4)
 	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.02)
 }
+
+// The encoder updates its progress every 130 ms, and the worker sends further heartbeats just before and after each update.
+func TestCoarseProgressInFrequentHeartbeatsChangesNoSpeed(t *testing.T) {
+	const updateInterval = 130 * time.Millisecond
+	f := newPacedFixture(t, 1, 1, 1, 1, 1, 1, 1, 1)
+	j, start := f.startPacedJob(10*time.Second), f.time
+	delete(f.heartbeats, 1)
+	for f.time-start < 5*time.Second {
+		f.advance(TickInterval)
+		elapsed := f.time - start
+		if phase := elapsed % updateInterval; phase == 0 || phase == updateInterval-TickInterval {
+			f.RecordHeartbeat(f.time, 1, []Progress{{j.bundle, (elapsed - phase).Seconds() / 10}})
+		}
+		require.InEpsilon(t, unitSpeed, f.workers[0].speed, 0.02, "after %v", elapsed)
+	}
+}

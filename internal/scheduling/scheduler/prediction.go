@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// progressDecay is the weight that older progress keeps at each heartbeat.
+	// progressDecay is the weight that older progress keeps in each heartbeat interval.
 	progressDecay = 0.75
 	// initialEvidence is the time, in seconds, for which an attempt is assumed to have run at its worker's
 	// usual speed. It keeps an encoder's start-up delay from looking like a stall, and decays to minEvidence.
@@ -82,12 +82,14 @@ func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
 		a.fraction, a.observedAt = fraction, s.now
 		return
 	}
-	if a.segment != nil && fraction > a.fraction && fraction < 1 {
+	if a.segment != nil && fraction < 1 {
 		a.worker.pace.work += (fraction - a.fraction) * a.work
 		a.worker.pace.seconds += (s.now - a.observedAt).Seconds()
 	}
-	a.recentElapsed = a.recentElapsed*progressDecay + (s.now - a.observedAt).Seconds()
-	a.recentExpected = a.recentExpected*progressDecay + (fraction-a.fraction)*s.estimateEncodeSeconds(a)
+	// A worker with many slots sends many more heartbeats, which must not shorten the memory.
+	decay := 1 - (1-progressDecay)*min(1, float64(s.now-a.observedAt)/float64(s.heartbeatInterval))
+	a.recentElapsed = a.recentElapsed*decay + (s.now - a.observedAt).Seconds()
+	a.recentExpected = a.recentExpected*decay + (fraction-a.fraction)*s.estimateEncodeSeconds(a)
 	a.fraction, a.observedAt = fraction, s.now
 }
 
