@@ -353,3 +353,14 @@ func TestServerThatReceivesShardsGetsWorkersAheadOfThem(t *testing.T) {
 	}
 	require.InDelta(t, 120, movedCapacity, 40, "expected the growth of 2 to 4 s")
 }
+
+func TestServerWithoutShardsGetsAFirstWorkerOfAFullLargePool(t *testing.T) {
+	controller, err := NewController(Options{})
+	require.NoError(t, err)
+	var moves []Move
+	for now := time.Duration(0); now < time.Second; now += ReportInterval {
+		controller.HandleReport(now, Report{Server: 2})
+		moves = append(moves, controller.HandleReport(now, Report{Server: 1, Load: newLoad(1000, 0), Demand: 1000, Admitted: 1000}).Moves...)
+	}
+	require.Equal(t, []Move{{To: 2, Capacity: 1}}, moves)
+}

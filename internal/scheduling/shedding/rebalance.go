@@ -20,16 +20,18 @@ const (
 	backlogHorizon = 3 * media.TargetDuration
 	// standbyShare is the demand assumed for a server with less, relative to the mean.
 	standbyShare = 0.4
+	// From minStandbyWorkerCount workers per server, each server keeps one even if none is spare.
+	minStandbyWorkerCount = 20
 	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.
 	// Otherwise the first few broadcasts of an idle cluster would each attract thousands of workers.
 	ampleSupplyRatio = 1.5
 	// maxSlotRatio bounds a server's slots per admitted work, relative to the cluster's. slotRatioNoise widens
 	// that, by the inverse root of a server's workers, for small pools of unequal workers.
 	maxSlotRatio, slotRatioNoise = 1.05, 3
-	// A server below maxGrowingShare of its fair demand may be receiving shards. Its workers arrive moveTime after
+	// A server below maxGrowingShare of its fair demand may be receiving shards. Its workers are in full use moveTime after
 	// their move is planned, so it gets them for the demand that its growth over growthWindow will have reached then.
 	maxGrowingShare        = 0.9
-	growthWindow, moveTime = media.TargetDuration / 2, media.TargetDuration
+	growthWindow, moveTime = media.TargetDuration / 2, 3 * media.TargetDuration / 2
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -44,6 +46,10 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	// A share below one worker would move one back and forth, and lose its measurements each time.
 	if minNeed*total.workerCount < total.admitted+minNeed*float64(len(c.servers)-1) {
 		minNeed = 0
+	}
+	// A returned server gets its first worker before its shards, because all others wait for that one.
+	if total.workerCount >= float64(minStandbyWorkerCount*len(c.servers)) {
+		minNeed = max(minNeed, total.admitted/total.workerCount)
 	}
 	var totalWeight float64
 	for _, server := range c.servers {
