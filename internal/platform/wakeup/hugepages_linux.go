@@ -10,6 +10,8 @@ import (
 const (
 	// maxHugeHeapBytes covers the heap and the stacks of a server at peak counts.
 	maxHugeHeapBytes = 2 << 30
+	// Below minHugeMemoryLimit, the few megabytes that huge pages add to the peak could exceed the limit.
+	minHugeMemoryLimit = 1 << 30
 	// The runtime clears a whole allocation if any of its pages has been used, so hugeChunkBytes bounds the memory that this touches.
 	hugeChunkBytes = 8 << 20
 )
@@ -21,6 +23,9 @@ const (
 // A huge page also makes resident what the runtime counts as released, so the range is a quarter of memoryLimit at most.
 // Call it at the start of the process.
 func AdviseHugeHeap(memoryLimit int64) {
+	if memoryLimit < minHugeMemoryLimit {
+		return
+	}
 	chunks := make([][]byte, min(maxHugeHeapBytes, memoryLimit/4)/hugeChunkBytes)
 	for index := range chunks {
 		chunks[index] = make([]byte, hugeChunkBytes)
