@@ -34,6 +34,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [data-plane](data-plane.md): where the CPU time of a stored byte goes
 - [server-cost](server-cost.md): the roofline, and the targets of 0.4.0
 - [server-cpu](server-cpu.md): CPU time per segment
+- [cost-per-request](cost-per-request.md): CPU time per segment at peak counts, and why 0.7 was missed
 - [tls-cost](tls-cost.md): the roofline with TLS, and why its target was missed
 - [fix-cost](fix-cost.md): what the fixes of 0.3.1 cost
 - [plumbing](plumbing.md): hand-written code against libraries
