@@ -21,6 +21,9 @@ const streamReserve = 0.04
 // A part that takes slowPartFactor times its duration is no noise. From verySlowPartFactor on, the next ones are expected to take as long.
 const slowPartFactor, verySlowPartFactor = 1.2, 1.7
 
+// minGrowthShare is about the least that another rendition adds to a stream. A larger rest of a core is not stranded.
+const minGrowthShare = 0.3
+
 // minBundleShare is the least share of a core that streams must leave to a bundle.
 const minBundleShare = 0.5
 
@@ -53,8 +56,9 @@ func (s *Scheduler) countBlockedSlots(w *worker) float64 {
 	slotCount := w.getUsableSlots()
 	bundleSlots, share := w.divideSlots()
 	blocked := float64(slotCount) - float64(bundleSlots)*share
-	streamShare := s.streamUsage.getStreamShare()
-	return streamReserve*w.streamLoad + blocked + streamShare*streamShare*(math.Ceil(blocked)-blocked)
+	streamShare, used := s.streamUsage.getStreamShare(), min(w.streamLoad, float64(slotCount))
+	stranded := min(math.Ceil(used)-used, minGrowthShare*w.streamLoad/float64(len(w.streams)))
+	return streamReserve*w.streamLoad + blocked + streamShare*streamShare*(used+stranded-blocked)
 }
 
 // streamUsage holds the recent means of sums over the workers, in work per second.

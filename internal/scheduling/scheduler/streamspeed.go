@@ -106,7 +106,10 @@ func (s *Scheduler) recordStreamSpeed(st *stream) {
 	work := st.estimateSampleWork()
 	if st.deliveredWork, st.sample = st.deliveredWork+work, (streamSample{}); !w.isPenalized {
 		w.provenSpeed = max(w.provenSpeed, st.deliveredWork/max(s.now-st.startedAt, time.Microsecond).Seconds())
-		s.recordSpeed(w, work/seconds, seconds)
+		previousSpeed := w.speed
+		if s.recordSpeed(w, work/seconds, seconds); previousSpeed > 0 { // The few streams of a shed ladder would take long to prove a recovery.
+			w.meter.scale(w.speed / previousSpeed)
+		}
 	}
 }
 
