@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
@@ -61,21 +62,25 @@ workers: [{name: runners, count: 53}]
 `, Options{}, "720p60", 30, 62)
 }
 
+func runScenarioText(t *testing.T, text string) *report.Report {
+	parsed, err := scenario.Parse([]byte(text))
+	require.NoError(t, err)
+	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1})
+	require.NoError(t, err)
+	return runPlan(t, plan, Options{})
+}
+
 // The lowest renditions need about 1.2 times the capacity, and every channel has another rank.
 func TestShortfallOfLowestStreamsCostsOnlyItsShareOfTheChannels(t *testing.T) {
 	t.Parallel()
-	parsed, err := scenario.Parse([]byte(`
+	result := runScenarioText(t, `
 duration: 60s
 load: 3.6
 decode_cost: 0.15
 channels: [{name: live, count: 100, source: 720p60, latency_mode: low}]
 workers: [{name: runners, count: 10, slots: 4}]
 viewers: {count: 40000}
-`))
-	require.NoError(t, err)
-	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1})
-	require.NoError(t, err)
-	result := runPlan(t, plan, Options{})
+`)
 	require.Positive(t, result.Renditions["160p30"].Missed)
 	require.Greater(t, result.CapacityShare, 0.85)
 }
