@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -99,4 +100,24 @@ func TestOtherRoutesOfViewersShareTheLimits(t *testing.T) {
 		w.WriteHeader(http.StatusNoContent)
 	})
 	require.Equal(t, http.StatusNoContent, fetchStatus(mux, "/page"))
+}
+
+// refusingPacer lets only the requests of live channels start, and no woken reload respond.
+type refusingPacer struct{ *admission.Pacer }
+
+func (refusingPacer) WaitForArchive(context.Context) error { return context.DeadlineExceeded }
+
+func (refusingPacer) WaitAfterReload(context.Context) error { return context.DeadlineExceeded }
+
+func TestRecordingsAndWokenReloadsWaitInTheirOwnQueues(t *testing.T) {
+	o, _, mux := startLimitedOrigin(t, 1)
+	paths := []string{"/hls/live/" + hls.RecordingPrefix + "1/master.m3u8", "/hls/live/" + hls.RecordingPrefix + "1/source/0.ts", "/hls/live/source/index.m3u8?_HLS_msn=1"}
+	for _, path := range paths {
+		require.NotEqual(t, http.StatusServiceUnavailable, fetchStatus(mux, path), path)
+	}
+	o.options.Pacer = refusingPacer{admission.NewPacer(1)}
+	for _, path := range paths {
+		require.Equal(t, http.StatusServiceUnavailable, fetchStatus(mux, path), path)
+	}
+	require.Equal(t, http.StatusOK, fetchStatus(mux, "/hls/live/source/index.m3u8"))
 }
