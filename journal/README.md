@@ -128,6 +128,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [placement](placement.md): shards by load and weight, and how a server finds its weight
 - [shard-splits](shard-splits.md): growing beyond the initial shard count
 - [survivors](survivors.md): the loss of a server at the highest admitted load
+- [essential-first](essential-first.md): one queue for the cores, and shedding by the servers' load
 - [survivor-retries](survivor-retries.md): what multiplied the load of survivors without CPU time
 - [certificates](certificates.md): SNI, expiry and name constraints
 - [operator-views](operator-views.md): what the dashboard and `status` show

@@ -479,3 +479,19 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | Test | Change |
 | --- | --- |
 | `TestLowLatencyChannelsAreEncodedByStreams` | Its limit was the 99th percentile of a run in standard latency, 4,407 ms. That run got faster (4,019 ms), while the tested figure stayed at 4,188 ms. The limit is now 4,400 ms. |
+
+## One queue for the cores
+
+[The decision](essential-first.md). These still need a second reader.
+
+| Test | Change |
+| --- | --- |
+| `TestPacerLeavesIdleTimeAndTheGuaranteedShare`, `TestSaturatedServerPacesHandshakesWithoutAQueue`, `TestWorkersDoNotUseTheHandshakeRateOfPublishers` | The rates are deleted. `TestFloodGetsOnlyItsGuaranteedShareBeforeTheHigherRenditions` counts each class's own share. |
+| `TestSourcesPassTheBacklogsOfOtherClasses`, `TestViewersPassTheBacklogOfSheddableTransfers` | Stricter: `TestRequestsStartInTheOrderOfTheirClasses` checks the exact order. |
+| `TestHandshakeTimesOutInItsQueueForACore`, `TestWorkersHandshakeOutlastsAFailover` | Now `TestWaitEndsAtTheTimeoutOfItsClassAndLeavesNoDebt`. A publisher's handshake may wait 3 s instead of 1 s. |
+| `TestSaturatedServerDoesNotPaceOneCacheOfItsChannels` | Now `TestGuaranteeOfViewersCoversOneCacheOfTheChannels`. |
+| `TestBacklogStaysOutOfTheRunQueue` | The same limit with the new gate, and a second one for the median. |
+| `TestSurvivorWithFullCoresShedsAtAShortQueue`, `TestSurvivorShedsAtAStandingCPUQueueAlreadyDuringTheTakeover`, `TestSurvivorWithoutSpareCPUShedsAsSoonAsItIsCongested` | The survivors' thresholds of 50 and 100 ms for a mean wait are deleted. `TestQueueIsSaturationAfterThreeSamplesUnlessTheSourcesAreAligned` has the rule for every server. |
+| `TestCPUQueueCountsFromOneSampleForTwoSeconds` | Its threshold is 250 ms for the oldest wait, instead of 50 ms for the mean. |
+| `TestOverloadedServerGivesUpAllButTheLowestRendition`, `TestOverloadedServerAssignsOnlyTheLowestRendition`, `TestOverloadedServerKeepsTheJobsOfProtectedChannels` | The dispatcher drops nothing (`TestSaturatedServerDropsNoCommittedJob`). `TestOverloadedOwnerListsTheJobsBeyondTheLineAsGapsWhenTheyAreDue` checks the shard, and `TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly` that protected jobs stay. |
+| `TestFloodedServersRecoverFromCPUStarvation` | No longer an expected failure. |

@@ -42,7 +42,7 @@ In every run with late sources the load tool's timers were 1 to 4 s late too. Th
 
 **Cost.** Shedding starts sooner and lasts for up to 40 s; see `capacity_share`. A request on a busy machine yields once more; that was not measured.
 
-**Open.** Starvation during a flood still made sources late in three of five runs with the takeover's fix or on all cores. I infer that on servers of one core the refused publishers and their viewers use the room for a failure.
+**Open after that fix.** Starvation during a flood still made sources late in three of five runs with the takeover's fix or on all cores. I infer that on servers of one core the refused publishers and their viewers use the room for a failure.
 One cause has since been fixed: [the flood was admitted after the starvation](outage-admits-flood.md). With that, and the load tool on its own cores, a run at half scale no longer collapsed, but sources saved up to 12 s after the loops were still seen late.
 In that time thousands of playlist requests per second got no response; I infer that their new connections waited for the limit on handshakes.
 The test itself still collapses on four cores. There the load tool takes 1.8 cores, partly from the servers, and a third of that is TLS handshakes. About every upload had a canceled attempt, which closes its connection.
@@ -67,5 +67,8 @@ Without a flood, on the three cores, today's code had sources on time 2 s after 
 The listener's stack had 4 and 17 s, and release 0.3.1 had 8 and 37 s.
 In the last run on ten cores, about 30 slow verdicts went round the saturated servers in 35 s. Each makes a third of the clients connect again; I infer that this sustains the overload. That is the next thing to try.
 
-**Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.
-`TestFloodedServersRecoverFromCPUStarvation`, in `make test-overload`, is expected to fail. With six loops per core, sources that were saved 8 s or more after the loops had ended took up to 12 to 25 s, in each of four runs.
+**Third attempt, which fixed the flood.** The queues gave every class a rate, and their yields kept Go from polling the network. [One queue in a strict order](../essential-first.md) replaced them.
+Sources that were saved 8 s or more after the loops took up to 2.2 s with ten cores, and 7.6 s where the load tool shared five with the servers. Before, they took 12 to 25 s in each of four runs.
+During the loops a server has a seventh of a core, in which not even the sources fit, so those are still late. A mass start on shared cores is still admitted by estimates.
+
+**Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`, and `TestFloodedServersRecoverFromCPUStarvation` in `make test-overload`.

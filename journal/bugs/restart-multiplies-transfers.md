@@ -7,4 +7,4 @@ and each cancelled fetch closed its connection.
 
 **Fix.** A queue for the cores, or a drain without headroom, stops all of those. [The runs](../survivor-retries.md) have the other causes.
 
-**Tests.** `TestCPUQueueCountsFromOneSampleForTwoSeconds`, `TestCancelledFetchKeepsItsConnectionUnlessItsInputIsLarge`, `TestOverloadedServerAssignsOnlyTheLowestRendition` and `benchmarks/survivors/run.sh`.
+**Tests.** `TestCPUQueueCountsFromOneSampleForTwoSeconds`, `TestCancelledFetchKeepsItsConnectionUnlessItsInputIsLarge`, `TestOverloadedOwnerListsTheJobsBeyondTheLineAsGapsWhenTheyAreDue` and `benchmarks/survivors/run.sh`.
