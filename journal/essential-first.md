@@ -74,9 +74,10 @@ Small runs of 500 channels with a crash, one each unless more are given. The ste
 | The same with a restart | 0; 0; 150; 40; 332 | 1.7 to 4.1 | 2 to 16 | In two |
 | Playlists before segments, with a restart (no clear gain; dropped) | 2; 0; 130 | 1.7 to 3.1 | 11 to 15 | In two |
 
+Two restarts at earlier steps had 97 violations and none; answering woken reloads before other reads came between them. A crash with playlists first had none, but stalls.
 The 212 violations began before the fault, in a run whose load tool was 0.8 s late. In most runs of the last rows, no segment that was saved 2 s or more after the fault missed a rendition; in the others, up to 23% did for 2 s more.
 
-Strict priority has a cost of its own: a client whose request waits opens another connection. With handshakes above the higher renditions, and all of their wait as the signal, a crash *without* a quota had a `capacity_share` of 0.61.
+Strict priority has a cost of its own: a client whose request waits opens another connection. With handshakes above the higher renditions, and all of their wait as the signal, a crash *without* a quota had a `capacity_share` of 0.61, and 0.59 beside other work.
 It was 0.92 and 0.92 in the next two steps, and then 1.00; before, 0.99, 1.00 and 0.93.
 
 | Full runs of 44ca1da0, one each | Violations, stalls | Slowest source, s | Gaps in 160p30 | `capacity_share` |
