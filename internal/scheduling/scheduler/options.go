@@ -69,12 +69,12 @@ type Tuning struct {
 func NewDefaultTuning() Tuning {
 	return Tuning{
 		AttemptShare:   0.58,
-		DelayCost:      0.1,
+		DelayCost:      0.2,
 		PlanShare:      0.65,
 		DeadlineMargin: 15 * TickInterval,
 		UrgentTime:     2 * DefaultLeaseDuration,
 		MaxThreads:     MaxThreadCount,
-		ChoiceCount:    8,
+		ChoiceCount:    20,
 		SlotMemory:     256 << 20,
 		Bundling:       true,
 		Slicing:        true,

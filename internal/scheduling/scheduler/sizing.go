@@ -19,7 +19,9 @@ const (
 	// for it, but the servers do, so slices end at keyframes even if decoding is free.
 	fetchCost = 0.03
 	// lowestDelayFactor multiplies Tuning.DelayCost for a late or repeated lowest rendition, which is small and has no fallback but the source.
-	lowestDelayFactor = 10
+	lowestDelayFactor = 5
+	// backlogDelayFactor multiplies it for a first attempt while others wait. Only idle slots make a margin free.
+	backlogDelayFactor = 0.25
 	// maxImposedShare is the extra work that a slow worker may cause others, relative to its useful work. It admits a quarter of a whole ladder.
 	maxImposedShare = 0.4
 	// maxBacklogWaste is the share of extra work with which a segment may make up for its wait, while others wait too.
@@ -106,6 +108,8 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 		delayCost = 0
 	} else if run.Renditions == job.LowestRendition && (g.hasLostPart || s.isLateStart(g, s.now)) {
 		delayCost *= lowestDelayFactor
+	} else if hasBacklog && !g.hasLostPart {
+		delayCost *= backlogDelayFactor
 	}
 	for _, o := range options {
 		cost := o.waste + o.fetchWork + runWork*delayCost*max(0, start+o.duration-target).Seconds()
