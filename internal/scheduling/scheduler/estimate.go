@@ -67,7 +67,8 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	}
 	// Retries and late starts need extra slices, but say nothing about the capacity for new segments.
 	if a.Renditions&^g.open == 0 && a.isFirstTry {
-		s.model.learnEfficiency(s.model.estimateUsefulWork(g, a.Renditions, a.Slice), slotWork*a.share+a.idleWork)
+		s.model.usefulWork += s.model.estimateUsefulWork(g, a.Renditions, a.Slice)
+		s.model.spentWork += slotWork*a.share + a.idleWork
 	}
 	w.uploadTime = smoothDelay(w.uploadTime, s.now-a.endsAt)
 	s.recordProvenSpeed(a)

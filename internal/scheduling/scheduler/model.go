@@ -104,12 +104,6 @@ func (m *costModel) forgetPast(now time.Duration) {
 	maps.DeleteFunc(m.contents, func(_ channel.ID, content *contentCost) bool { return now-content.usedAt > staleAge })
 }
 
-// learnEfficiency takes a delivered attempt. A large pool needs no long memory to average out the differences of attempts.
-func (m *costModel) learnEfficiency(usefulWork, spentWork float64) {
-	const decay = 1 - 1.0/500
-	m.usefulWork, m.spentWork = m.usefulWork*decay+usefulWork, m.spentWork*decay+spentWork
-}
-
 func (m *costModel) getEfficiency() float64 { return (m.usefulWork + 1) / (m.spentWork + 1) }
 
 // isSlicingWasteful reports whether the workers are so slow that most slices start between keyframes.
