@@ -81,6 +81,7 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 	switch smoothed := b.noise.smoothCapacity(now, total); {
 	case b.noise.isNoisy(now):
 		b.stability.markUnstable(now)
+		total.capacity = max(total.capacity, smoothed/noiseFactor) // The deepest dip is one slow encode, and would hold the line down.
 	case excess <= 0 || smoothed < total.capacity: // A fall that has left a standing queue is no noise.
 		total.capacity = smoothed
 	}

@@ -22,8 +22,8 @@ events:
   - {at: 52s, action: slow, target: hosts, fraction: 0.17, factor: 0.4}
 `
 
-func requireNoGapsAfterLoss(t *testing.T, seedCount int64) {
-	parsed, err := scenario.Parse([]byte(lossScenario))
+func requireNoGapsAfterLoss(t *testing.T, text string, seedCount int64) {
+	parsed, err := scenario.Parse([]byte(text))
 	require.NoError(t, err)
 	for seed := range seedCount {
 		plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Seed: new(seed + 1)})
@@ -34,11 +34,20 @@ func requireNoGapsAfterLoss(t *testing.T, seedCount int64) {
 
 func TestLowestRenditionSurvivesTheLossOfMostCodecCapacity(t *testing.T) {
 	t.Parallel()
-	requireNoGapsAfterLoss(t, 5)
+	requireNoGapsAfterLoss(t, lossScenario, 5)
 }
 
-// With about one seed in ten, a bundle is lost too shortly before its deadline for a retry.
+// The end of a 4 s GOP takes one core 2 s to decode, so no retry fits after a loss in the last seconds of its bundle.
 func TestLowestRenditionSurvivesALossJustBeforeItsDeadline(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "gaps in 160p30", func(t *testing.T) { requireNoGapsAfterLoss(t, 100) })
+	knownbug.ExpectFailure(t, "gaps in 160p30", func(t *testing.T) {
+		requireNoGapsAfterLoss(t, `
+duration: 45s
+load: 0.8
+decode_cost: 0.15
+channels: [{name: streams, count: 100, keyframe_interval: 4s}]
+workers: [{name: hosts, count: 280, speed: [0.85, 1.15]}]
+events: [{at: 30s, action: kill, target: hosts, fraction: 0.5}]
+`, 5)
+	})
 }
