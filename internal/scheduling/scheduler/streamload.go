@@ -28,7 +28,7 @@ const minGrowthShare = 0.3
 const minBundleShare = 0.5
 
 // The memory of a stream, in bytes: its process, and for each pixel of the source and of the outputs (journal/stream-admission.md).
-const streamBaseMemory, sourcePixelMemory, outputPixelMemory = 20 << 20, 20, 60
+const streamBaseMemory, sourcePixelMemory, outputPixelMemory = 20 << 20, 20, 50
 
 // divideSlots returns the slots that the worker's streams leave to bundles, and the share of a core that each has.
 func (w *worker) divideSlots() (bundleSlots int, share float64) {

@@ -180,10 +180,10 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 	freeSlots, bundleThreads := slotCount-w.sumOtherLoads(f, request.FirstIndex), w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)
 	work, speed, preemptedSlots := f.sumWork(request.Renditions), s.getSpeed(w), 0.0
 	timing, maxLoad := s.newStreamTiming(request, w), freeSlots-(1-fillShare)*(slotCount-freeSlots)
-	var ownLoad float64
+	startsAt, ownLoad := s.now, 0.0
 	for _, st := range w.streams {
 		if st.precedes(f, request.FirstIndex) {
-			timing.startsAt, maxLoad = max(timing.startsAt, st.estimateEnd()), freeSlots+(maxStayShare-1)*slotCount
+			startsAt, maxLoad = max(startsAt, st.estimateEnd()), freeSlots+(maxStayShare-1)*slotCount
 			ownLoad += st.steadyLoad * maxStayShare
 		}
 	}
@@ -225,7 +225,12 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 		share := min(w.estimateCrowdedShare(slotCount-slots+planned.load), slots/(threads+float64(bundleThreads)))
 		planned.partTime = toDuration(streamWorkMargin * work * f.getPartDuration().Seconds() / (speed * speedups[request.Threads] * share))
 		planned.partTime = max(planned.partTime, timing.transferTime)
-		timing.partTime = planned.partTime
+		var preemptionCost float64
+		if timing.partTime, timing.startsAt = planned.partTime, startsAt; request.mayPreempt {
+			victims := s.selectPlanVictims(&planned, planned.load-maxLoad)
+			preemptionCost = s.estimatePreemptionCost(&planned, victims)
+			timing.startsAt = max(startsAt, s.now+s.estimateDrainTime(planned.getTier(), victims))
+		}
 		if planned.EndIndex, planned.cost = timing.selectEnd(request.Stream); planned.EndIndex == request.FirstIndex {
 			continue
 		}
@@ -239,9 +244,7 @@ func (s *Scheduler) planRenditions(request streamRequest, w *worker) (best strea
 		if missingSlots := marginLoad - min(slots, threads*share); f.IsProtected && missingSlots > 0 {
 			planned.cost, planned.lacksMargin = planned.cost+missingMarginCost*missingSlots/marginLoad, true
 		}
-		if request.mayPreempt {
-			planned.cost += s.estimatePreemptionCost(&planned, planned.load-maxLoad)
-		}
+		planned.cost += preemptionCost
 		if best = selectPlan(best, planned); !planned.isCut && slots < threads && bundleThreads == 0 {
 			break // Further threads would get no core.
 		}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -121,14 +122,25 @@ func (s *Scheduler) estimateVictimCost(claim tier, victims []*stream) (cost floa
 	return cost
 }
 
-func (s *Scheduler) estimatePreemptionCost(planned *streamPlan, missingSlots float64) float64 {
-	cost := s.estimateVictimCost(planned.getTier(), s.selectPlanVictims(planned, missingSlots))
+func (s *Scheduler) estimatePreemptionCost(planned *streamPlan, victims []*stream) float64 {
+	cost := s.estimateVictimCost(planned.getTier(), victims)
 	for _, a := range planned.worker.attempts {
 		if s.isPreemptible(planned.getTier(), a) {
 			cost += (cutSeconds + a.fraction) / float64(planned.worker.slots)
 		}
 	}
 	return cost
+}
+
+// estimateDrainTime returns for how long the victims that keep a rendition need their worker for the saved parts.
+func (s *Scheduler) estimateDrainTime(claim tier, victims []*stream) (drainTime time.Duration) {
+	for _, st := range victims {
+		if f, w := st.feed, st.worker; st.selectKeptRenditions(claim) != 0 {
+			seconds := max(0, float64(st.countBacklog())-job.LookaheadShare) * f.getPartDuration().Seconds()
+			drainTime += toDuration(seconds * f.sumWork(st.Renditions) / s.getSpeed(w) / float64(max(1, w.getUsableSlots())))
+		}
+	}
+	return drainTime
 }
 
 // preemptForStream makes room for a plan that may preempt.
@@ -138,7 +150,11 @@ func (s *Scheduler) preemptForStream(planned *streamPlan) {
 		return float64(w.getUsableSlots()) - w.sumOtherLoads(planned.feed, planned.FirstIndex) - planned.load
 	}
 	for _, st := range s.selectPlanVictims(planned, -getFreeSlots()) {
-		s.preemptStream(st, st.selectKeptRenditions(claim), len(st.feed.Parts))
+		if kept := st.selectKeptRenditions(claim); kept != 0 {
+			s.preemptStream(st, kept, len(st.feed.Parts))
+		} else {
+			s.preemptStream(st, 0, st.nextIndex)
+		}
 	}
 	for _, a := range slices.Backward(w.attempts) {
 		if s.isPreemptible(claim, a) && float64(w.countEncodingThreads(s.now+s.tuning.DeadlineMargin)) > getFreeSlots() {
