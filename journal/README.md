@@ -64,7 +64,9 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 
 - [scheduling](scheduling.md): matching jobs to preemptible workers
 - [bundles-and-slices](bundles-and-slices.md): decoding once, and using slow cores
-- [bounded-matching](bounded-matching.md): a limit on the scheduler's CPU time
+- [bounded-matching](bounded-matching.md): a limit on the scheduler's CPU time, since removed
+- [cheap-matching](cheap-matching.md): matching without a limit; threads on saturated workers; where the workers' time goes
+- [speed-changes](speed-changes.md): following a worker's speed by its progress
 - [simulated-cpu](simulated-cpu.md): showing a saturated server in the simulator
 - [storms](storms.md): where a gradual mass loss costs capacity, and a budget that looks ahead
 - [overload-runs](overload-runs.md): storms, uneven pools and server faults at full counts, against release 0.3.1

@@ -495,3 +495,11 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | `TestCPUQueueCountsFromOneSampleForTwoSeconds` | Its threshold is 250 ms for the oldest wait, instead of 50 ms for the mean. |
 | `TestOverloadedServerGivesUpAllButTheLowestRendition`, `TestOverloadedServerAssignsOnlyTheLowestRendition`, `TestOverloadedServerKeepsTheJobsOfProtectedChannels` | The dispatcher drops nothing (`TestSaturatedServerDropsNoCommittedJob`). `TestOverloadedOwnerListsTheJobsBeyondTheLineAsGapsWhenTheyAreDue` checks the shard, and `TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly` that protected jobs stay. |
 | `TestFloodedServersRecoverFromCPUStarvation` | No longer an expected failure. |
+
+## Cheap matching
+
+| Test | Change |
+| --- | --- |
+| `TestOnlyUnboundedMatchingKeepsASurvivorBehind` | Its switch is gone. It searched for the first seed that collapsed without budgets, which was 1, and checked that seed with them. `TestMatchingKeepsNoSurvivorBehind` checks seed 1 with the same limits. Six of seeds 2 to 8 fail those limits, in release 0.4.0 too: the simulator has no shedding for a server's load. |
+| `TestStepsPerSecondDoNotGrowWithTheBacklog` | The same limit, as a number. A sizing counts 32 steps instead of 256, and a visit 1 instead of 2, since the sizing takes 0.35 µs instead of 3. |
+| `TestLowestRenditionSurvivesALossJustBeforeItsDeadline` | Its 100 seeds now have 0 or 1 gap, by chance. It uses 4 s GOPs, where the bug remains in every seed. |

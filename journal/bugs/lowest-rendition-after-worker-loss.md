@@ -6,10 +6,11 @@
 - **Fix.** An aborted encode that is more than a quarter done is no contradiction. The plan counts the lowest rendition's waiting work 1.5 times. Once that rendition needs a quarter of the supply, the plan also reserves its arrival rate.
   It was not measured with FFmpeg.
 - **Cost.** The factor adds about 0.3 points of misses above the lowest rendition after such a loss. The reserve changes the reports of 3 of 40 simulator scenarios; in `real-ladder`, `missed_share` rises from 1.2% to 2.6%, and `capacity_share` falls by 0.4 points.
-- **Open.** About one simulated run in eight still has one gap. Mostly a bundle was to end within about a second of its deadline, so no retry fits after its worker's loss.
+- **Open.** With 4 s GOPs on one-core workers, the loss of half of them leaves about 9 gaps in 100 channels: the end of such a GOP takes 2 s to decode.
+  With 2 s GOPs, one run in a hundred has a gap since [speeds follow the progress](../speed-changes.md). Before, it was one in eight. Mostly a bundle was to end within about a second of its deadline, so no retry fits after its worker's loss.
   A late retry is now sized for speed, avoids a host that has slowed down, and the cost of decoding is learned sooner. A hundred seeds still had 16 gaps; the same search had 35 before these three changes.
 - **Test.** `TestAbortedEncodeThatReportedItsProgressKeepsTrust`, `TestPlanLeavesRoomForTheLowestRenditionOfLaterSegments`, `TestLowestRenditionSurvivesTheLossOfMostCodecCapacity`.
-  `TestLowestRenditionSurvivesALossJustBeforeItsDeadline` runs more seeds, and is expected to fail.
+  `TestLowestRenditionSurvivesALossJustBeforeItsDeadline` has the long GOPs, and is expected to fail.
 
 | Variant, in that test's scenario | Gaps in 30 seeds |
 | --- | --- |
