@@ -2,6 +2,7 @@ package report
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -26,7 +27,7 @@ type Run struct {
 	Verdict          history.Verdict
 	Events           []scenario.EventSummary
 	Servers          *ServerUsage // Nil for a simulation.
-	// SaturatedTimes has an instant of each second in which the servers, rather than the workers, limited the admitted work.
+	// SaturatedTimes has the start of each second in which the servers, rather than the workers, limited the admitted work.
 	SaturatedTimes []time.Duration
 }
 
@@ -79,6 +80,7 @@ func Build(totals *Totals, run Run) *Report {
 	r.addCollapseViolations(totals, run)
 	if run.Servers != nil {
 		r.ClusterFigures = buildClusterFigures(totals, run)
+		r.SaturatedSeconds = len(slices.Compact(slices.Sorted(slices.Values(run.SaturatedTimes))))
 	}
 	return r
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,8 +50,9 @@ func TestCollapseRules(t *testing.T) {
 					}
 					return c.capacity
 				},
-				SaturatedTimes: c.saturatedTimes,
+				SaturatedTimes: slices.Repeat(c.saturatedTimes, 3), Servers: testUsage,
 			})
+			require.Equal(t, len(c.saturatedTimes), r.SaturatedSeconds)
 			require.Equal(t, c.expected, r.ViolationCounts)
 			require.Len(t, r.Violations, len(c.expected))
 		})

@@ -30,6 +30,7 @@ var explanations = map[string]string{
 	"viewer_delay_ms_p99":               "The same for the slowest 1% of the segments that viewers played.",
 	"lowest_gaps_without_owner_failure": "Gaps in the lowest rendition that no server fault explains.",
 	"failed_upload_attempts":            "Source uploads that a server refused or did not answer.",
+	"saturated_seconds":                 "Time in which the servers, rather than the workers, limited the work.",
 	"storage_writes_per_second":         "Object copies written by all servers.",
 	"server_sent_mb_per_segment":        "The bytes that the servers sent per source segment, without etcd's.",
 	"server_cpu_ms_per_segment":         "The servers' CPU time per source segment.",

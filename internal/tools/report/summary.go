@@ -55,6 +55,7 @@ func (r *Report) listFigures() []figure {
 		{"viewer_delay_ms_p50", fmt.Sprint(r.ViewerDelayMsP50)},
 		{"viewer_delay_ms_p99", fmt.Sprint(r.ViewerDelayMsP99)},
 		{"lowest_gaps_without_owner_failure", fmt.Sprint(r.LowestGapCount)},
+		{"saturated_seconds", fmt.Sprint(r.SaturatedSeconds)},
 		{"failed_upload_attempts", fmt.Sprintf("%d of %d", r.FailedUploadCount, r.UploadAttemptCount)},
 		{"storage_writes_per_second", fmt.Sprintf("%.0f", r.StorageWritesPerSecond)},
 		{"server_cpu_ms_per_segment", fmt.Sprintf("%.2f", r.ServerCPUMsPerSegment)},
