@@ -21,7 +21,7 @@ Before format version 4, complaints rank by server ID.
 ## The rules as built
 
 A server is slow if two neighbors' probes take over 150 ms, while their other links are healthy, for a whole second, or after 0.6 s of silence; or if only its own probes are late. Three failed new connections count too.
-The earliest complaints have priority within the limit.
+A peer whose connections fail at once [needs no healthy other link](failover-delay.md#changes). The earliest complaints have priority within the limit.
 
 While most neighbors' probes wait in queues, a server that sends 75% as much as they do is busy: only silence makes it slow, and it keeps its weight.
 

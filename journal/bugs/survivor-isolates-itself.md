@@ -6,4 +6,6 @@
 
 **Fix.** A loaded server starts the gate at its first accusation. For 3 s after one, or without CPU headroom, it loses its quorum only by the usual timeout of 2.5 s. A real partition of such a server is noticed up to 2 s later by that server.
 
+[Later](../failover-delay.md#changes), the 3 s were replaced: two peers must fall silent at one time and in one way (`TestPeersAreLostTogetherOnlyAtOneTimeAndInOneWay`).
+
 **Test.** Only `TestSurvivorsCarryTheHighestAdmittedLoad` covers it, outside CI. See [the runs](../survivors.md).
