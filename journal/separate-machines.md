@@ -9,6 +9,9 @@ One machine of 32 cores carries the peak's counts with 1% of the bytes, and 200 
    The peak's counts run first on three such servers, as the baseline and to try the scripts.
 3. Do runs 7 to 9 pass once the load machines are chosen, and repair yields to busy links? In virtual time, two of nine servers that stop for half of the time, in pauses of 60 to 150 ms on average, cause no violation.
    So the load machines remain the likely cause of run 7's. Run 8's episode after the server's pause does repeat in virtual time, and [repair causes most of it](full-links.md#repair).
+4. With [the order of essential work](essential-first.md), do 1,000 channels with all bytes on 48 servers whose links are 70% full pass the loss of 16% of the workers and then of a server?
+   Starved survivors pass on one machine, and such links in virtual time. One machine cannot send their 4.6 GB/s through TLS, and virtual time has no real TCP.
+5. Does the peak then pass with all bytes, on 144 servers without a limit on the links? It runs only if question 4 leaves no fault of the product that would recur in it.
 
 ## Runs
 
