@@ -25,6 +25,9 @@ const (
 	// Whatever makes the measurements noisy, a channel then keeps its renditions for several segments.
 	reversalWindow = media.TargetDuration / 2
 	reversalHold   = settlingTime
+	// A restore moves to another rendition no sooner than crossingHold after a shed. The channels then agree on the
+	// shed order in between, also while a new cluster's capacity is being learned.
+	crossingHold = 4 * ReportInterval
 )
 
 // Options configures a Controller. A zero field selects its default.
@@ -304,7 +307,7 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 		return
 	}
 	line := c.collectDemand().findLine(budget.target)
-	if line == c.line || line.isBeyond(c.line) != mustShed {
+	if line == c.line || line.isBeyond(c.line) != mustShed || !mustShed && line.PixelRate != c.line.PixelRate && now < c.shedAt+crossingHold {
 		return
 	}
 	if c.line = line; !mustShed {

@@ -364,3 +364,18 @@ func TestServerWithoutShardsGetsAFirstWorkerOfAFullLargePool(t *testing.T) {
 	}
 	require.Equal(t, []Move{{To: 2, Capacity: 1}}, moves)
 }
+
+// Channels disagree on the shed order for as long as the line keeps crossing renditions.
+func TestLineRestsBeforeItCrossesARenditionAgain(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.servers[0].backlog = c.servers[0].capacity
+	c.setCapacity(0.05)
+	c.advance(2 * ReportInterval)
+	rendition := c.controller.line.FindRendition(testLadder)
+	require.Equal(t, 1, rendition)
+	c.setCapacity(1.25)
+	c.advance(2 * ReportInterval)
+	require.Equal(t, rendition, c.controller.line.FindRendition(testLadder))
+	c.advance(time.Second)
+	require.False(t, c.controller.line.IsActive())
+}

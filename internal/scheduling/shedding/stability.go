@@ -36,8 +36,6 @@ type stabilityFilter struct {
 	recent, earlier, demands history
 	// Gains wait until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousSince, cautiousUntil, unstableUntil time.Duration
-	// hasRebounded is set if a gain has followed the loss at cautiousSince, and has extended cautiousUntil.
-	hasRebounded bool
 	// Until movingUntil, workers that change their server may count twice or not at all, which is no loss or swing.
 	movingUntil time.Duration
 	// swingPeak is the top of the latest swing.
@@ -60,7 +58,7 @@ func (f *stabilityFilter) followsGains(now time.Duration) bool {
 // inheritLimit makes a new controller wait with gains, while the workers of its predecessor's server reconnect.
 func (f *stabilityFilter) inheritLimit(now time.Duration, admitted float64) {
 	f.capacities.addSample(now, admitted)
-	f.cautiousUntil, f.hasRebounded = now+failoverHold, true
+	f.cautiousUntil = now + failoverHold
 }
 
 func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActive bool) {
@@ -80,12 +78,14 @@ func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActiv
 	if isStarting || now < f.movingUntil && !f.isUnstable(now) { // A swing's budget needs all of its dips and peaks.
 		return
 	}
+	hold := min(settlingTime, f.tuning.RestoreHold)
 	hasFallen := f.earlier.findFirst(0) > total.capacity*overloadFactor
 	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor && hasFallen && now >= f.cautiousUntil {
-		f.cautiousSince, f.cautiousUntil, f.hasRebounded = now, now+min(settlingTime, f.tuning.RestoreHold), false
+		f.cautiousSince, f.cautiousUntil = now, now+hold
 	}
-	if now < f.cautiousUntil && !f.hasRebounded && total.capacity > swingFactor*f.capacities.findMinimum(f.cautiousSince) {
-		f.cautiousUntil, f.hasRebounded = now+min(maxSwingDuration, f.tuning.RestoreHold), true
+	// A sudden gain that ends a brief dip may be the peak of a swing.
+	if now < min(f.cautiousUntil, f.cautiousSince+hold) && total.capacity > swingFactor*f.recent.findMinimum(now-spikeDuration) {
+		f.cautiousUntil = now + hold
 	}
 	if !isLineActive && !total.hasBacklog() {
 		return
