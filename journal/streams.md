@@ -42,13 +42,13 @@ The FFmpeg program missed a few in 72 s, nearly all in a broadcast's first two s
 | --- | --- | --- |
 | Transport | Parts and results on the control stream. A part's renditions share one message, one write and one record. | Two HTTP requests per part. They would let a stream outlive its session. |
 | Accounting | A stream counts with the share of a slot that it uses, and reserves it for the next segment. | A whole slot for 4 s. |
-| Choice of the worker | The least cost of delay, cuts, threads and stranded core shares. Fast workers are left to the streams that need them. | |
+| Choice of the worker | The least cost of delay, cuts, threads and stranded core shares, [where the stream fits](stream-admission.md). Fast workers are left to the streams that need them. | |
 | Competing attempts | [The first to offer a part keeps it](bugs/competing-streams-lose-parts.md). | One attempt per rendition. |
 
 At scale 0.2, with 10% in low latency against 0.983 with none, `capacity_share` was 0.972 at first. The cost of speed, with no start beside a lagging stream, gave 0.975.
 A wait of 100 ms for a fast worker did not change it, but raised the 720p streams that take a whole segment from 42% to 97%. Squaring the cost of omitted renditions, by itself, dropped a pool with only low latency from 0.91 to 0.62.
 
-**Weak cases.** With every channel in low latency, a pool in shortage delivers 0.87 to 0.90. Eight-slot hosts in shortage with 25% deliver 0.89, against 0.99, because of the threads' overhead, and 0.83 until wrong prior costs are relearned.
+**Weak cases** of release 0.4; [stream-admission](stream-admission.md) has later figures. With every channel in low latency, a pool in shortage delivers 0.87 to 0.90. Eight-slot hosts in shortage with 25% deliver 0.89, against 0.99, because of the threads' overhead, and 0.83 until wrong prior costs are relearned.
 A single core with one channel of each kind delivers 0.51, since a stream of over half a slot blocks bundles.
 
 **Server CPU.** On 32 cores, 300 of 3,000 channels in low latency cost 1.37 to 1.40 times the CPU time per segment. In a profile, the viewers' requests are 60% of the increase, etcd 13%, the streams 7% and the scheduler 1%.
