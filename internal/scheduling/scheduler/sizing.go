@@ -104,11 +104,12 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 		maxWaste = s.computeMaxWaste(g, run, runWork, options, limit-g.addedAt-w.fetchTime)
 	}
 	leastCost, delayCost := math.Inf(1), s.tuning.DelayCost
-	if s.isCongested() {
+	switch {
+	case s.isCongested():
 		delayCost = 0
-	} else if run.Renditions == job.LowestRendition && (g.hasLostPart || s.isLateStart(g, s.now)) {
+	case run.Renditions == job.LowestRendition && (g.hasLostPart || s.isLateStart(g, s.now)):
 		delayCost *= lowestDelayFactor
-	} else if hasBacklog && !g.hasLostPart {
+	case hasBacklog && !g.hasLostPart:
 		delayCost *= backlogDelayFactor
 	}
 	for _, o := range options {
