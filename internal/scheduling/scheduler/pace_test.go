@@ -68,7 +68,7 @@ func TestUsuallyUnevenProgressChangesNoSpeed(t *testing.T) {
 	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.02)
 }
 
-// The encoder updates its progress every 130 ms, and the worker sends further heartbeats just before and after each update.
+// The encoder updates its progress every 130 ms, and two successive intervals of 70 ms between heartbeats each have an update.
 func TestCoarseProgressInFrequentHeartbeatsChangesNoSpeed(t *testing.T) {
 	const updateInterval = 130 * time.Millisecond
 	f := newPacedFixture(t, 1, 1, 1, 1, 1, 1, 1, 1)
@@ -77,8 +77,8 @@ func TestCoarseProgressInFrequentHeartbeatsChangesNoSpeed(t *testing.T) {
 	for f.time-start < 5*time.Second {
 		f.advance(TickInterval)
 		elapsed := f.time - start
-		if phase := elapsed % updateInterval; phase == 0 || phase == updateInterval-TickInterval {
-			f.RecordHeartbeat(f.time, 1, []Progress{{j.bundle, (elapsed - phase).Seconds() / 10}})
+		if phase := (elapsed + TickInterval) % (2 * updateInterval); phase%(7*TickInterval) == 0 && phase < 15*TickInterval {
+			f.RecordHeartbeat(f.time, 1, []Progress{{j.bundle, elapsed.Truncate(updateInterval).Seconds() / 10}})
 		}
 		require.InEpsilon(t, unitSpeed, f.workers[0].speed, 0.02, "after %v", elapsed)
 	}
