@@ -7,7 +7,7 @@ lateness closed connections, and each new one cost a TLS handshake.
 
 `benchmarks/failover/run.sh` runs each fault on a new cluster of three, with TLS and 1% of the bytes. All machines are AMD EPYC VMs.
 
-- **Full:** 3,000 channels and 5,000 workers, five vCPUs per server and 17 for the load tool. No fault was repeated.
+- **Full:** 3,000 channels and 5,000 workers, five vCPUs per server and 17 for the load tool.
 - **Fifth:** a fifth of those counts, four vCPUs for all servers and three for the load tool, on a VM that other work kept busy.
 
 "Before" is fa9a21ab, which has the servers of 70a3d63d. Old and new runs did not alternate, and the new builds include other changes of that day, such as [the order of requests](essential-first.md).
@@ -57,19 +57,21 @@ The slowest source during the fault, in seconds. These are all runs of the final
 
 | Fault | Full, before | Full, after | Fifth, before | Fifth, after |
 | --- | --- | --- | --- | --- |
-| Crash of the leader | **2.75**, 8 gaps in 160p30 | 0.83 | 1.12 | 0.49 |
+| Crash of the leader | **2.75**, 8 gaps in 160p30 | 0.83, 0.99 | 1.12 | 0.49 |
 | Pause of the leader | **1.89** | 0.96 | **2.07, 1.61** | 1.04 |
-| Partition of the leader | **2.01** | 0.96 | **1.93** | **1.72**, 1.31, **1.56** |
+| Partition of the leader | **2.01** | 0.96, **1.60** | **1.93** | **1.72**, 1.31, **1.56** |
 | Lost disk of the leader | | | | 0.48 |
 | Restart of the leader | 0.69 | 0.37 | 0.51 | 0.45 |
 | Crash of a follower | 1.26 | | | 0.44 |
-| Pause of a follower | **1.77** | | 1.27 | 0.91 |
+| Pause of a follower | **1.77** | 1.11 | 1.27 | 0.91 |
 | Partition of a follower | **1.98** | | **1.93** | 1.07; 1.37 at its end |
 | Lost disk of a follower | 1.27 | | | 0.53 |
 | Restart of a follower | | | | 0.44 |
 
-"Full, after" is 44ca1da0, which lacks the last five rows of the changes.
-In a run with a partition, all traffic between servers passes the load tool's proxy. At a fifth, its timers were 0.3 to 0.6 s late in those runs. I infer that this explains the two misses.
+"Full, after" is 8de97ea2 for the second values and the follower, and otherwise 44ca1da0, which lacks the last five rows of the changes.
+In a run with a partition, all traffic between servers passes the load tool's proxy. At a fifth, its timers were 0.3 to 0.6 s late in those runs.
+**A partition of the leader still misses 1.5 s** in three of these five runs. The isolated server releases all its workers at 0.6 s, so their joins and transfers coincide with the takeover and the hedges.
+I infer that this and the proxy explain it. In the slowest run the queries were answered after 0.7 s; the one at full counts was not traced.
 
 ### Survivors at half of their CPU time
 
