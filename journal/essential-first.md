@@ -77,6 +77,8 @@ Small runs of 500 channels with a crash, one each unless more are given. The ste
 Two restarts at earlier steps had 97 violations and none; answering woken reloads before other reads came between them. A crash with playlists first had none, but stalls.
 The 212 violations began before the fault, in a run whose load tool was 0.8 s late. In most runs of the last rows, no segment that was saved 2 s or more after the fault missed a rendition; in the others, up to 23% did for 2 s more.
 
+With 400 channels and the final code, three crashes had no violation, and three restarts 0, 7 and 6 `result_delayed`. None had a stall, or more than one gap in 160p30, and the slowest source took 0.9 to 2.1 s.
+
 Strict priority has a cost of its own: a client whose request waits opens another connection. With handshakes above the higher renditions, and all of their wait as the signal, a crash *without* a quota had a `capacity_share` of 0.61, and 0.59 beside other work.
 It was 0.92 and 0.92 in the next two steps, and then 1.00; before, 0.99, 1.00 and 0.93.
 
@@ -88,7 +90,8 @@ It was 0.92 and 0.92 in the next two steps, and then 1.00; before, 0.99, 1.00 an
 | 3,000, crash, control | None | 0.8 | 0 | 1.00 |
 | 3,000, crash, no quota; release 0.4.0 had 1.3 s and 0.996 | None | 0.6 | 0 | 1.00 |
 
-That commit also has [cheaper requests](server-cost.md) and a [faster failover](failover-delay.md).
+With the final order, at 3,000 channels, a restart had no violation or stall (0.8 s, one gap, 0.42). **A crash failed on stalls:** no violation, but 3.2 s, 90 gaps in 160p30, and 0.14. That was not traced.
+So the target of ten runs in ten is not met. These commits also have [cheaper requests](server-cost.md) and a [faster failover](failover-delay.md).
 
 ## Links
 
@@ -101,7 +104,7 @@ Twenty servers in virtual time, with the load of `fulllinks_test.go` from a mass
 | The same, and late probes on most links are a signal too | 0, 0.95, 0.024 | 0, 0.29, 0.155 |
 | **After 0.75 s, but the line ignores the size of its delay, and jobs are given up after 2 s;** two seeds | 0, 0.99, 0.006 in both | 0, 0.65, 0.065; 5, 0.66, 0.064 |
 
-So nearly full links have **not** gained, and at 80% the cluster now sheds where it used to miss a tenth of 720p60. With two thirds of the needed bandwidth, `TestSaturatedLinkShedsRenditions` had 77 missed entries,
+So nearly full links have **not** gained, and at 80% the cluster now sheds where it used to miss a tenth of 720p60. With two thirds of the needed bandwidth, `TestSaturatedLinkShedsRenditions` had 77 and 97 missed entries and no violation,
 where [the first design](overload.md#what-each-change-gains) had 304.
 
 ## What stands in the way

@@ -68,7 +68,7 @@ The listener's stack had 4 and 17 s, and release 0.3.1 had 8 and 37 s.
 In the last run on ten cores, about 30 slow verdicts went round the saturated servers in 35 s. Each makes a third of the clients connect again; I infer that this sustains the overload. That is the next thing to try.
 
 **Third attempt, which fixed the flood.** The queues gave every class a rate, and their yields kept Go from polling the network. [One queue in a strict order](../essential-first.md) replaced them.
-Sources that were saved 8 s or more after the loops took up to 2.2 s with ten cores, and 7.6 s where the load tool shared five with the servers. Before, they took 12 to 25 s in each of four runs.
+Sources that were saved 8 s or more after the loops took up to 2.2 and 5.9 s with ten cores, and 7.6 s where the load tool shared five with the servers. Before, they took 12 to 25 s in each of four runs.
 During the loops a server has a seventh of a core, in which not even the sources fit, so those are still late. A mass start on shared cores is still admitted by estimates.
 
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`, and `TestFloodedServersRecoverFromCPUStarvation` in `make test-overload`.
