@@ -51,3 +51,24 @@ events: [{at: 30s, action: kill, target: hosts, fraction: 0.5}]
 `, 5)
 	})
 }
+
+// Every 6 s, a quarter of the workers vanish for 3 s. The capacity never falls below the demand.
+func TestRepeatedLossesAreShedInsteadOfMissed(t *testing.T) {
+	t.Parallel()
+	parsed, err := scenario.Parse([]byte(`
+duration: 80s
+load: 0.75
+decode_cost: 0.15
+channels: [{name: long_gop, count: 170, keyframe_interval: 4s}, {name: small, count: 130, source: 720p60}]
+workers: [{name: runners, count: 760, speed: [0.6, 1.4], round_trip: 10ms}]
+events: [{at: 25s, action: kill, target: runners, fraction: 0.25, duration: 3s, period: 6s, repeat_count: 8}]
+`))
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "lasting_misses", func(t *testing.T) {
+		for seed := range int64(3) {
+			plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Seed: new(seed + 1)})
+			require.NoError(t, err)
+			require.Empty(t, runPlan(t, plan, Options{}).ViolationCounts, "seed %d", seed+1)
+		}
+	})
+}
