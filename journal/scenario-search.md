@@ -34,7 +34,7 @@ Seeds that nothing was tuned on, including the other changes to the scheduler:
 | 101 to 148, full counts | 44ca1da0 | 0.769 | 0.961 | 0.935 | 23 | 0.018 | 0.53 | 3 |
 | 201 to 300, full counts | 512462e1 | 0.703 | 0.941 | 0.932 | 59 | 0.015 | 0.49 | 5 |
 
-83 of the last 100 have gaps in 160p30, up to 4% of it. The simulator has no viewers, so it does not show whether they stall.
+83 of the last 100 have gaps in 160p30, up to 7% of it. The simulator has no viewers, so it does not show whether they stall.
 
 ## What stands in the way of 0.95 on every seed
 

@@ -53,16 +53,18 @@ events: [{at: 30s, action: kill, target: hosts, fraction: 0.5}]
 }
 
 // Every 6 s, a quarter of the workers vanish for 3 s. The capacity never falls below the demand.
-func TestRepeatedLossesAreShedInsteadOfMissed(t *testing.T) {
-	t.Parallel()
-	parsed, err := scenario.Parse([]byte(`
+const repeatedLossScenario = `
 duration: 80s
 load: 0.75
 decode_cost: 0.15
 channels: [{name: long_gop, count: 170, keyframe_interval: 4s}, {name: small, count: 130, source: 720p60}]
 workers: [{name: runners, count: 760, speed: [0.6, 1.4], round_trip: 10ms}]
 events: [{at: 25s, action: kill, target: runners, fraction: 0.25, duration: 3s, period: 6s, repeat_count: 8}]
-`))
+`
+
+func TestRepeatedLossesAreShedInsteadOfMissed(t *testing.T) {
+	t.Parallel()
+	parsed, err := scenario.Parse([]byte(repeatedLossScenario))
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "lasting_misses", func(t *testing.T) {
 		for seed := range int64(3) {
