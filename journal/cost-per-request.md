@@ -67,7 +67,16 @@ Gains are estimates from the profile.
 
 ## Result
 
-625ce6a7 has all changes but the profile-guided build and the stack. It took 0.78 and 0.91 of the time of 70a3d63d, alternating on one machine, with no violation. That is about 0.8 of 0.4.0's single run.
+625ce6a7 has all changes but the profile-guided build and the stack. It took 0.78 and 0.91 of the time of 70a3d63d, alternating on one machine, with no violation. Against 0.4.0's single run, on another machine, that is 0.75 and 0.86.
+
+**The final code has no valid run of this case.** It also has [workers' and publishers' standby connections](failover-delay.md), which add requests and memory. The one series ran while the host withheld about 7 of the 32 cores, and all its runs failed:
+
+| Commit | ms per segment | `capacity_share` | Violations | RSS, MB |
+| --- | --- | --- | --- | --- |
+| e2371330 | 9.19, 8.85 | 0.02, 0.05 | 4,260, 3,361 | 1,546, 1,724 |
+| 1283c249 | 10.90, 10.97 | 0.79, 0.96 | 4,457, 2,255 | 2,218, 1,999 |
+
+The times are not comparable, since 0.4.0 published almost no rendition. The host is the likely cause of the failures, but they were not traced. The RSS needs a run on a quiet host too.
 
 What stands in the way is the first table: about half of the time is in `net/http`, TLS, WebSocket and the kernel's sockets, for about 16 requests and 42 control messages per segment.
 Each way to send fewer changes a format or a timeout. With all bytes, these costs are a fifth of the total, so the same milliseconds are a much smaller share.
