@@ -116,3 +116,7 @@ because a standby discards its media in real time. A constant-bitrate source fro
 Timers on three of the cores were at most 0.18 s late in 80 minutes. One of about 2,850 cold starts in low latency, with a random scenario, had two gaps in the lowest rendition, and is not traced.
 `TestLowLatencyViewersDoNotStallThroughSheddingAndItsEnd/large_workers` once had a gap in the lowest rendition at 47 s, and then passed 210 repeats. It is not traced either. It was the only failure in 2,649 runs of single tests of `test/virtual`.
 About 138,000 further executions of the short tests, in separate processes, had none.
+
+## An expected failure that passed by chance
+
+`TestFilesOnSeveralServersKeepTheirOrderThroughAFailover` passed in 4 of 500 runs, which fails CI: the servers' retries can keep the order by chance. It now has four rounds instead of one.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,7 +119,7 @@ func TestFilesOnOneServerKeepTheirOrderThroughAFailover(t *testing.T) {
 func TestFilesOnSeveralServersKeepTheirOrderThroughAFailover(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "the files are out of order", func(t *testing.T) {
-		for index := range 3 {
+		for _, index := range slices.Repeat([]int{0, 1, 2}, 4) { // One round keeps the order by chance in about 1% of the runs.
 			Test(t, Options{}, func(t *testing.T, c *Cluster) {
 				const names = "abcdefgh"
 				streamKey := createChannel(c, "news")
