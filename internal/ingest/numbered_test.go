@@ -165,6 +165,7 @@ func TestCongestedServerRefusesOnlyHedges(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.Equal(t, "503", server.request(t, http.MethodHead, "arena/a/0", streamKey, "", nil), "the query that precedes a hedge")
 	require.Zero(t, server.getState().writeCount)
 	require.Equal(t, `201 {"sequence":0}`, server.request(t, "PUT", "arena/a/0", streamKey, "", segment))
 }

@@ -221,7 +221,7 @@ func TestRefusedHedgesBackOff(t *testing.T) {
 		first.delay = 2800 * time.Millisecond
 		cluster := fakeCluster{"a": first, "b": healthyServer}
 		broadcast, log := newPublisher(t, congestedCluster{cluster})
-		for _, delay := range []time.Duration{first.delay, first.delay, 0, 1200 * time.Millisecond} {
+		for _, delay := range []time.Duration{first.delay, first.delay, 0, 1200 * time.Millisecond, 5800 * time.Millisecond} {
 			first.delay = delay
 			cluster["a"] = first
 			_, err := broadcast.Publish(t.Context(), push.Segment{Data: []byte("bytes")})
@@ -231,6 +231,7 @@ func TestRefusedHedgesBackOff(t *testing.T) {
 			"PUT 0 b 1s-1s 503", "PUT 0 b 2s-2s 503", "PUT 0 a 0s-2.8s 201",
 			"PUT 1 b 3.8s-3.8s 503", "PUT 1 b 4.8s-4.8s 503", "PUT 1 a 2.8s-5.6s 201",
 			"PUT 2 a 5.6s-5.6s 201", "PUT 3 b 6.6s-6.6s 503", "PUT 3 a 5.6s-6.8s 201",
+			"PUT 4 b 7.8s-7.8s 503", "PUT 4 b 8.8s-8.8s 503", "PUT 4 b 10.3s-10.3s 503", "PUT 4 a 6.8s-12.6s 201",
 		}, *log)
 	})
 }

@@ -178,7 +178,12 @@ func (c *testCluster) SelectJobs(channel.Channel, media.Ladder, media.SegmentInf
 	return job.Selection{Count: 3}
 }
 
-func (c *testCluster) CountSelectedJobs(channel.Channel, media.Ladder) int { return 2 }
+func (c *testCluster) CountSelectedJobs(settings channel.Channel, _ media.Ladder) int {
+	if settings.Protected {
+		return 3
+	}
+	return 2
+}
 
 func (c *testCluster) AddJob(newJob job.Job) {
 	if c.onJob != nil {

@@ -65,3 +65,19 @@ func TestOverloadedOwnerListsTheJobsBeyondTheLineAsGapsWhenTheyAreDue(t *testing
 		require.Less(t, time.Since(savedAt), 4*time.Second)
 	})
 }
+
+func TestOverloadedOwnerKeepsTheJobsOfProtectedChannels(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil, func(o *Options) { o.IsOverloaded = func() bool { return true } })
+		c.mutex.Lock()
+		settings := c.settings[1]
+		settings.Protected = true
+		c.settings[1] = settings
+		c.mutex.Unlock()
+		owner := c.getServer(c.findOwner())
+		_, err := owner.AppendSource(t.Context(), c.newSource(1, 0))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.NoError(t, owner.AcceptResult(t.Context(), job.Result{ID: job.ID{Channel: 1, Rendition: 2}, Object: c.newRef(1, 0)}))
+	})
+}

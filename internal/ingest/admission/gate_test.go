@@ -86,6 +86,37 @@ func TestFloodGetsOnlyItsGuaranteedShareBeforeTheHigherRenditions(t *testing.T) 
 	}
 }
 
+func TestWorkersDoNotUseTheHandshakeShareOfPublishers(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		const guaranteedCount, countPerRound = 200, int(roundTime / handshakeCost)
+		s.sendRequests(ClassWorkerHandshake, 5000)
+		s.sendRequests(ClassHandshake, guaranteedCount)
+		var started []Class
+		for range 2 * guaranteedCount / countPerRound {
+			started = append(started, s.runRound()...)
+		}
+		require.Equal(t, slices.Repeat([]Class{ClassHandshake}, guaranteedCount), started[guaranteedCount:])
+	})
+}
+
+// An origin calls Wait twice for each request, and the second call must not queue.
+func TestViewersPassTheBacklogOfSheddableTransfers(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		s.sendRequests(ClassSheddable, 200)
+		var responseCount atomic.Int64
+		for range cacheRequestCount {
+			s.requests.Go(func() {
+				if s.Wait(t.Context(), 0) == nil && s.Wait(t.Context(), 1) == nil {
+					responseCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		require.Empty(t, s.runRound())
+		require.EqualValues(t, cacheRequestCount, responseCount.Load())
+	})
+}
+
 func TestGuaranteeOfViewersCoversOneCacheOfTheChannels(t *testing.T) {
 	const channelCount = 100
 	for hasLowLatency, expectedCores := range map[bool]float64{false: 0.2, true: 0} {

@@ -255,12 +255,16 @@ func newUnplaceableFixture(t *testing.T, segmentCount int) *fixture {
 }
 
 func TestStepsPerSecondDoNotGrowWithTheBacklog(t *testing.T) {
-	const maxStepsPerSecond = 13_107_200
+	// The weights are fixed here, so that a lower sizingSteps or visitSteps does not raise the limit.
+	const maxStepsPerSecond, sizingWeight, visitWeight = 13_107_200, 256, 2
 	for _, segmentCount := range []int{1_000, 10_000, 100_000} {
 		f := newUnplaceableFixture(t, segmentCount)
-		previousCount := f.CountSteps()
+		countSteps := func() int {
+			return (f.CountSteps()-f.sizingCount*sizingSteps)*visitWeight/visitSteps + f.sizingCount*sizingWeight
+		}
+		previousCount := countSteps()
 		f.advance(2 * time.Second)
-		require.Less(t, (f.CountSteps()-previousCount)/2, maxStepsPerSecond, "%d segments", segmentCount)
+		require.Less(t, (countSteps()-previousCount)/2, maxStepsPerSecond, "%d segments", segmentCount)
 	}
 }
 

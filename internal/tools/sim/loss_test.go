@@ -49,6 +49,7 @@ channels: [{name: streams, count: 100, keyframe_interval: 4s}]
 workers: [{name: hosts, count: 280, speed: [0.85, 1.15]}]
 events: [{at: 30s, action: kill, target: hosts, fraction: 0.5}]
 `, 5)
+		requireNoGapsAfterLoss(t, lossScenario, 100) // With 2 s GOPs, about one seed in a hundred has a gap.
 	})
 }
 

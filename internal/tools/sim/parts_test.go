@@ -13,6 +13,7 @@ import (
 func TestLowLatencyChannelsAreEncodedByStreams(t *testing.T) {
 	t.Parallel()
 	plan := loadPlan(t, "server-faults", 0.02, 70*time.Second) // A server is killed after 30 s.
+	standard := runPlan(t, plan, Options{})
 	for index := range plan.Channels {
 		plan.Channels[index].HasLowLatency = true
 	}
@@ -20,7 +21,7 @@ func TestLowLatencyChannelsAreEncodedByStreams(t *testing.T) {
 	require.Empty(t, result.Violations)
 	require.Greater(t, result.CapacityShare, 0.85)
 	// The time counts from the first part of a segment of 4 s.
-	require.Less(t, result.Renditions["160p30"].PublishMsP99, int64(4400), "parts do not wait for the listing offset")
+	require.Less(t, result.Renditions["160p30"].PublishMsP99, min(4400, standard.Renditions["160p30"].PublishMsP99), "parts do not wait for the listing offset")
 	require.Equal(t, result, runPlan(t, plan, Options{}), "a run is deterministic")
 }
 
