@@ -463,7 +463,7 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 
 ## Hedges that begin with a query
 
-[The decision](failover-delay.md). These still need a second reader.
+[The decision](failover-delay.md).
 
 | Test | Change |
 | --- | --- |
@@ -474,7 +474,7 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 
 ## Workers that move ahead of shards
 
-[The decision](scenario-search.md). This still needs a second reader.
+[The decision](scenario-search.md).
 
 | Test | Change |
 | --- | --- |
@@ -482,7 +482,7 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 
 ## One queue for the cores
 
-[The decision](essential-first.md). These still need a second reader.
+[The decision](essential-first.md).
 
 | Test | Change |
 | --- | --- |
@@ -503,3 +503,26 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | `TestOnlyUnboundedMatchingKeepsASurvivorBehind` | Its switch is gone. It searched for the first seed that collapsed without budgets, which was 1, and checked that seed with them. `TestMatchingKeepsNoSurvivorBehind` checks seed 1 with the same limits. Six of seeds 2 to 8 fail those limits, in release 0.4.0 too: the simulator has no shedding for a server's load. |
 | `TestStepsPerSecondDoNotGrowWithTheBacklog` | The same limit, as a number. A sizing counts 32 steps instead of 256, and a visit 1 instead of 2, since the sizing takes 0.35 µs instead of 3. |
 | `TestLowestRenditionSurvivesALossJustBeforeItsDeadline` | Its 100 seeds now have 0 or 1 gap, by chance. It uses 4 s GOPs, where the bug remains in every seed. |
+
+## Second reading, from 70a3d63d to 86102dec
+
+This covers the four sections above. A model that had written none of the changes read each changed line of the tests, the harnesses, the report's rules and the Makefile.
+No scenario file, existing rule or CI step changed. Nobody else has read its repairs.
+
+| Test | Verdict |
+| --- | --- |
+| `TestLowLatencyChannelsAreEncodedByStreams` | **Weaker, repaired.** It had lost the comparison with standard latency, which holds again (4,193 against 4,303 ms). It has both limits. |
+| `TestStepsPerSecondDoNotGrowWithTheBacklog` | **Weaker, repaired.** The lower weights allowed eight times the sizings. It counts with the former ones. |
+| `TestLowestRenditionSurvivesALossJustBeforeItsDeadline` | **Weaker, repaired.** It could have passed with the original case unfixed, where seed 44 has a gap. The 100 seeds follow the new case. |
+| `TestRefusedHedgesBackOff` | **Weaker, repaired.** Two refusals did not show the doubling. A longer upload does. Against servers of 0.4, each refusal still costs a handshake, now in every segment. |
+| `TestCongestedServerRefusesOnlyHedges` | **Extended.** Hedges now begin with a query, whose refusal only a mock had sent. |
+| `TestOverloadedServerKeepsTheJobsOfProtectedChannels` | **Deleted, restored** in the shard as `TestOverloadedOwnerKeepsTheJobsOfProtectedChannels`. |
+| `TestWorkersDoNotUseTheHandshakeRateOfPublishers` | **Deleted, restored** as `TestWorkersDoNotUseTheHandshakeShareOfPublishers`. Its replacement flooded one class at a time. |
+| `TestViewersPassTheBacklogOfSheddableTransfers` | **Deleted, restored.** Its replacement did not call `Wait`, as the origin does. |
+| `TestMatchingKeepsNoSurvivorBehind` | **Weaker, and stays.** The seed and limits are the same, and the former search did select seed 1. But the simulator charges a sizing an eighth, and the result depends on that: 160p30 misses 3.9% with the former weights, and 14% with the 22 ns per step that its ticks took on one core of a shared machine. The limit is 0.5%. Of seeds 2 to 8, three fail now, and six did before. No run shows any more that this load can collapse a scheduler. |
+| `TestOverloadedServerGivesUpAllButTheLowestRendition`, `TestOverloadedServerAssignsOnlyTheLowestRendition`, `TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly` | A new contract: only jobs beyond the line are given up. The shard and the tracker are checked separately, the shard with a mock of the line. |
+| The three tests of survivors' thresholds, `TestCPUQueueCountsFromOneSampleForTwoSeconds`, the handshakes' timeouts | A new contract with exact values. The thresholds are higher, for the oldest wait instead of the mean. |
+| `TestPacerLeavesIdleTimeAndTheGuaranteedShare`, `TestSaturatedServerPacesHandshakesWithoutAQueue`, `TestSaturatedServerDoesNotPaceOneCacheOfItsChannels` | The shares are checked as strictly. The target for idle time went with its mechanism. |
+| `TestSourcesPassTheBacklogsOfOtherClasses`, `TestBacklogStaysOutOfTheRunQueue`, the report's two new rules | Stricter |
+| Six former expected failures of `sim` and `scheduler`, and `TestFloodedServersRecoverFromCPUStarvation` | Stricter: the same workloads and limits must now pass. The simulator sets no memory limit for streams; its three tests of streams also pass with the product's. The reader did not run the last test. |
+| `TestStalledAttemptsTimeOutAndAreRepeated`, `fakeCluster`, `TestSilentWorkersKeepTheirDescriptors`, `TestOnlyASmallHeapWithRoomIsCollectedLessOften`, `TestMemberThatDiffersFromTheMajorityRejoins`, `TestOverloadedServerConfirmsACommittedResult`, `TestFilesOnSeveralServersKeepTheirOrderThroughAFailover` | As strict |
