@@ -29,8 +29,7 @@ type recorderKey struct {
 
 // followShards gives each recording and evidence of the owned shards a recorder.
 func (s *Service) followShards(ctx context.Context) {
-	var group sync.WaitGroup
-	defer group.Wait()
+	var group sync.WaitGroup // A deferred Wait would block a panic until ctx ends.
 	queues := uploadQueues{recordings: newUploadQueue(s.options.MaxUploadBytes), evidence: newUploadQueue(s.options.MaxUploadBytes)}
 	group.Go(func() { queues.recordings.runUploads(ctx) })
 	group.Go(func() { queues.evidence.runUploads(ctx) })
@@ -58,6 +57,7 @@ func (s *Service) followShards(ctx context.Context) {
 		recorders = current
 		s.recordingCount.Store(recordingCount)
 	})
+	group.Wait()
 }
 
 // recorder uploads one recording, or the evidence of one ban. Only followShards calls startDueSteps, which never waits.

@@ -84,8 +84,7 @@ func encodeEvent(id channel.ID, event channel.Event) kv.Entry {
 
 // Run reports until ctx ends.
 func (r *Reporter) Run(ctx context.Context) {
-	var watch sync.WaitGroup
-	defer watch.Wait()
+	var watch sync.WaitGroup // A deferred Wait would block a panic until ctx ends.
 	watch.Go(func() { r.options.Store.Watch(ctx, starvingKeyPrefix, r.applyChange) })
 	monotonic.Repeat(ctx, reportInterval, func() {
 		transactions, refusalCount := r.buildTransactions(r.options.ListPublishers())
@@ -100,6 +99,7 @@ func (r *Reporter) Run(ctx context.Context) {
 		defer r.mutex.Unlock()
 		r.refusals = r.refusals[refusalCount:]
 	})
+	watch.Wait()
 }
 
 func (r *Reporter) applyChange(change kv.Change) {

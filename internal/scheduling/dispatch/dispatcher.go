@@ -130,8 +130,7 @@ func (d *Dispatcher) RegisterRoutes(router httpapi.Router) {
 
 // Run schedules until ctx is cancelled, and then ends all sessions.
 func (d *Dispatcher) Run(ctx context.Context) {
-	var routines sync.WaitGroup
-	defer routines.Wait()
+	var routines sync.WaitGroup // A deferred Wait would block a panic until ctx ends.
 	routines.Go(func() { d.superviseSessions(ctx) })
 
 	// Matching once per tick, not once per event, bounds its cost and lets one message carry
@@ -158,9 +157,10 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			}
 		case <-ctx.Done():
 			d.mutex.Lock()
-			defer d.mutex.Unlock()
 			d.isStopped = true
 			d.releaseWorkers(len(d.sessions))
+			d.mutex.Unlock()
+			routines.Wait()
 			return
 		}
 	}

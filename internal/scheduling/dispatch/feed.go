@@ -76,7 +76,7 @@ func (d *Dispatcher) updateFeed(update job.Feed) *feed {
 // takeDueFeeds returns the states that neither the scheduler nor the delegate has. The caller holds the mutex.
 func (d *Dispatcher) takeDueFeeds() (updates []job.Feed) {
 	for _, f := range d.dueFeeds {
-		if !f.isScheduled {
+		if !f.isScheduled && d.feeds[f.latest.Load().SegmentID] == f { // An overdue feed may have been removed since its update.
 			f.isScheduled, updates = true, append(updates, *f.latest.Load())
 		}
 	}

@@ -125,8 +125,9 @@ func (f *feed) getCutoff(index int, renditions job.RenditionSet) time.Duration {
 }
 
 // isDue reports whether a missing part needs its stream now. One inside a GOP is leased a part early, to decode its preroll meanwhile.
+// That excludes a feed whose parts are all overdue, because reviewFeeds removes it.
 func (s *Scheduler) isDue(f *feed, index int) bool {
-	return index < len(f.Parts) || index == len(f.Parts) && !f.IsComplete && s.now-f.fedAt < job.PartResultTimeout &&
+	return index < len(f.Parts) || index == len(f.Parts) && !f.IsComplete && f.overdueCount < index && s.now-f.fedAt < job.PartResultTimeout &&
 		s.model.costs[decodeIndex] > minEncodeCost && f.estimatePreroll(index) > cutSeconds
 }
 

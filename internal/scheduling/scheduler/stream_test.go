@@ -198,3 +198,19 @@ func TestStreamsOfAOneSlotWorkerFitItsMemory(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(f.streams), maxStreamCount, "one slot runs %d streams of 1080p", len(f.streams))
 }
+
+// A handover feeds the open segment of a stalled publisher again. See journal/bugs/overdue-feed-stops-the-dispatcher.md.
+func TestFeedThatExpiresWithoutAWorkerGetsNoStreamLater(t *testing.T) {
+	f := newStreamFixture(t, 1, 0.1)
+	f.model.costs = NewCodecCosts()
+	f.SetSlots(f.time, 1, 0)
+	f.savePart()
+	f.advance(time.Minute)
+	f.FeedSegment(f.time, f.feed)
+	f.advance(sweepInterval)
+	require.False(t, f.HasFeed(f.feed.SegmentID))
+
+	f.SetSlots(f.time, 1, 1)
+	require.Empty(t, f.advance(time.Second))
+	require.Empty(t, f.feedQueue)
+}
