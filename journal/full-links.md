@@ -71,3 +71,4 @@ Long queues are no signal for shedding: they begin at about 55% of the link, so 
 
 At 70%, a mass start or a server's failure still costs late listings, and misses of 10 to 25% for 10 s before the cluster sheds. It then sheds far more than it needs, for 20 s.
 In [run 10](separate-machines.md) the two worst episodes began without any fault, when slow machines gave their work to the others. A signal that shows the links' remaining room is still missing.
+[Run 13](separate-machines.md#runs-13-to-15), with the later admission, missed less but shed far more, and still listed late.

@@ -54,7 +54,7 @@ The last servers were slower machines, and had already given work away. Workers 
 - **The tail is the load machines'.** 116 of the 120 violations that the report lists belong to five of the 78 load processes. The hypervisor withheld up to 38% of such a machine's time, and two had late timers. In the steady state the servers missed 0.1% of the entries.
 - With 0.1% of the bytes, [at ten times the counts](separate-machines.md), CPU time is flat: no request path has over 8%. Only TLS handshakes stand out, with 24% in the 5 s after a server's failure.
 
-After the last changes to repair and to busy servers, the job ran again only at a third of the size, with links 70% full ([run 10](separate-machines.md)). Its medians were 465, 218, 76, 2,357 and 151 ms in the first table's order, and its slowest 1% 1,512, 2,384, 1,154, 4,470 and 1,080 ms.
+[Run 15](separate-machines.md#where-the-time-goes) repeats these tables with the later matching and admission. Before it, the job ran at a third of the size, with links 70% full ([run 10](separate-machines.md)). Its medians were 465, 218, 76, 2,357 and 151 ms in the first table's order, and its slowest 1% 1,512, 2,384, 1,154, 4,470 and 1,080 ms.
 The servers were idle for 45% of their time and lost 19% to the hypervisor, so the links' queues still stand in the way.
 
 What stands in the way of a lower delay in standard mode is the fixed offset, not the hardware.

@@ -29,12 +29,13 @@ type testServer struct {
 	capacity, backlog    float64
 	isSilent, isDraining bool
 	// maxWork, if not 0, is the admitted work above which the server is saturated.
-	maxWork   float64
-	delay     time.Duration
-	cpuShare  float64
-	weight    float64
-	slotSpeed float64
-	moves     []Move
+	maxWork    float64
+	bottleneck Bottleneck // Empty means BottleneckCPU.
+	delay      time.Duration
+	cpuShare   float64
+	weight     float64
+	slotSpeed  float64
+	moves      []Move
 }
 
 func newTestCluster(t *testing.T, serverCount, channelsPerServer int) *testCluster {
@@ -76,7 +77,7 @@ func (c *testCluster) advance(interval time.Duration) {
 			report := server.BuildReport(now, server.id, Condition{Draining: server.isDraining, Weight: server.weight}, load)
 			report.Load.WorkerCount = cmp.Or(server.workerCount, report.Load.WorkerCount)
 			if server.maxWork > 0 && report.Admitted > server.maxWork {
-				report.Bottleneck, report.Delay = BottleneckCPU, server.delay
+				report.Bottleneck, report.Delay = cmp.Or(server.bottleneck, BottleneckCPU), server.delay
 			}
 			report.CPUShare = server.cpuShare
 			server.backlog = min(max(0, server.backlog+(report.Admitted+report.SlowWork-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
