@@ -35,7 +35,7 @@ The budgets are deleted. Instead:
 - A mismatch ends only with an offer that is 9% faster. On a starved server any better bucket had ended it, and sizings fell by half.
 - The plan runs less often beyond 2,500 waiting segments. It only orders jobs, so it idles no worker.
 
-Every remaining cost is a constant per segment, whose life is at most 8 s, and a segment costs its server 5 ms anyway. A starved server ticks less often. In the worst of eight starved runs (`server-loss`, 0.75 cores), matching took under 4% of the survivors' time.
+Every remaining cost is a constant per segment, whose life is at most 8 s, and a segment costs its server 5 ms anyway. A starved server ticks less often. In eight starved runs (`server-loss`, 0.75 cores), matching took a mean of 124 million steps in the survivors' 68 s of CPU time. That is 2% at the simulator's 10 ns a step, and 3 to 4% at the 15 to 22 ns that a busy machine measured.
 
 | `BenchmarkBacklog`, ms per tick of 10 ms | 300 segments | 3,000 | 30,000 |
 | --- | --- | --- | --- |
