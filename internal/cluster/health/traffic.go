@@ -16,8 +16,8 @@ const (
 	minQueueDelay = timing.Tick / 2
 	// A link has queues while minQueuedShare of about the latest queueWindow timely probes have waited.
 	minQueuedShare, queueWindow = 0.1, 64
-	// From minLongQueuedShare, the links are so full that extra traffic would make most transfers late.
-	minLongQueuedShare = 0.5
+	// From minLongQueuedShare, the links are so full that extra traffic would make transfers late, and so cause more of itself.
+	minLongQueuedShare = 0.25
 	// minimumWindow is the number of probes over which the minimum follows a longer path.
 	minimumWindow = 1024
 	// minSentShare of its neighbors' mean rate is what a server must send to count as busy.
@@ -95,7 +95,7 @@ func (m *Monitor) IsBusy() bool {
 // AreLinksBusy is IsBusy for the links alone.
 func (m *Monitor) AreLinksBusy() bool { return m.areLinksBusy.Load() }
 
-// HasLongQueues reports whether this server is busy, and most of its probes wait. A late transfer is then no sign of a
+// HasLongQueues reports whether this server is busy, and minLongQueuedShare of the probes wait on most of its links. A late transfer is then no sign of a
 // fault, and a hedge, a relay or a picture check would delay the others.
 func (m *Monitor) HasLongQueues() bool { return m.hasLongQueues.Load() }
 

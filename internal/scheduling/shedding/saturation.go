@@ -27,6 +27,9 @@ const (
 	// The controller begins with firstStepShare of the load. The reports show the effect late, so its next
 	// steps follow only the delay beyond baseDelay, and grow by loadStep in each loadStepRamp.
 	firstStepShare, loadStepRamp = 0.22, media.TargetDuration
+	// For disks and links, the controller's steps are scaled by the share of the servers that are saturated. That counts as at least
+	// minStepScale and minScaledServerCount servers. The delay enlarges the steps only from minScaleForDelay.
+	minStepScale, minScaledServerCount, minScaleForDelay = 0.2, 3, 0.75
 	// After saturationHold without saturation the limit rises: slowly at first, because the capacity
 	// is probably near, and by the whole load within saturationRecovery. The first rise takes half
 	// of that time, because a single saturation may have had a cause that has ended.
@@ -145,17 +148,18 @@ func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverSt
 				l.recovery /= 2
 			}
 		}
+		scale := computeStepScale(bottleneck, servers)
 		if isNew || now-l.saturatedAt > 2*ReportInterval {
-			l.startedAt, l.share = now, l.share*(1-firstStepShare)
+			l.startedAt, l.share = now, l.share*(1-scale*firstStepShare)
 		}
 		var delay time.Duration
 		for _, server := range servers {
-			if isWidespread || server.Bottleneck == BottleneckCPU { // Where all links are nearly full, each in turn has a long queue.
+			if isWidespread && scale >= minScaleForDelay || server.Bottleneck == BottleneckCPU {
 				delay = max(delay, server.Delay)
 			}
 		}
 		stepCount := max(0, delay-baseDelay).Seconds()/baseDelay.Seconds() + (now-l.startedAt).Seconds()/loadStepRamp.Seconds()
-		step := stepCount * loadStep * elapsed.Seconds() / ReportInterval.Seconds()
+		step := scale * stepCount * loadStep * elapsed.Seconds() / ReportInterval.Seconds()
 		l.share = max(0, l.share-step)
 		l.isWidespread = isWidespread || l.isActive && l.isWidespread
 		l.isActive, l.saturatedAt, l.bottleneck = true, now, bottleneck
@@ -164,6 +168,21 @@ func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverSt
 	}
 	share := l.share + math.Pow(max(0, now-l.saturatedAt-saturationHold).Seconds()/l.recovery.Seconds(), 2)
 	l.isActive, l.limit = share < 1, curve.findWork(share)
+}
+
+// computeStepScale returns the factor of the controller's steps. Where all links are nearly full, each in turn has a long
+// queue, and a few percent of the bytes end that. So the number of saturated servers shows the excess, and their delay does not.
+func computeStepScale(bottleneck Bottleneck, servers []*serverState) float64 {
+	if bottleneck == BottleneckCPU {
+		return 1
+	}
+	var saturatedCount int
+	for _, server := range servers {
+		if server.Bottleneck != "" {
+			saturatedCount++
+		}
+	}
+	return min(1, max(minStepScale, float64(max(saturatedCount, minScaledServerCount))/float64(len(servers))))
 }
 
 // findCPUHeadroom returns the share by which the CPU time of the busiest server may grow.

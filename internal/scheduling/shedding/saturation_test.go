@@ -119,6 +119,30 @@ func TestLineReachesTheLowestRenditionWithinTwoSecondsOfSaturation(t *testing.T)
 	}
 }
 
+func TestStepsForLinksFollowTheShareOfSaturatedServers(t *testing.T) {
+	for _, test := range []struct {
+		bottleneck                  Bottleneck
+		serverCount, saturatedCount int
+		minShare, maxShare          float64 // Of the work that is admitted after 3 s.
+	}{
+		{BottleneckWrites, 20, 1, 0.8, 0.97},
+		{BottleneckWrites, 20, 10, 0.1, 0.6},
+		{BottleneckWrites, 20, 15, 0, 0.03},
+		{BottleneckWrites, 3, 2, 0, 0.03},
+		{BottleneckCPU, 20, 1, 0, 0.03},
+	} {
+		c := newTestCluster(t, test.serverCount, 20)
+		for _, server := range c.servers[:test.saturatedCount] {
+			server.maxWork, server.bottleneck, server.delay = 1e-9, test.bottleneck, time.Second
+		}
+		c.advance(3 * time.Second)
+		require.GreaterOrEqual(t, c.getAdmittedShare(), test.minShare, test)
+		require.LessOrEqual(t, c.getAdmittedShare(), test.maxShare, test)
+		c.advance(9 * time.Second)
+		require.Less(t, c.getAdmittedShare(), 0.03, test)
+	}
+}
+
 func TestLineFollowsAServerWhoseSaturationComesAndGoes(t *testing.T) {
 	c := newTestCluster(t, 6, 100)
 	for _, maxWork := range []float64{1, 0, 1} {
