@@ -144,7 +144,7 @@ func (s *server) buildScheduling() (err error) {
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
 		GetEncoder: func() encoder.Settings { return s.getSettings().Encoder.GetSettings() },
 		GetEfforts: s.getEfforts, HasClusterStatus: func() bool { return s.controller.HasStatus() },
-		GetSaturation: s.getSaturation, HasLongQueues: s.hasLongQueues, HasFullLinks: s.hasFullLinks, Logger: s.logger, Registerer: s.metrics,
+		GetSaturation: s.getSaturation, HasLongQueues: s.hasLongQueues, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

@@ -104,6 +104,3 @@ func (s *server) queryPendingSegments(ids []ingest.SegmentID) ([]bool, error) {
 	}
 	return results, errors.Join(errs...)
 }
-
-// hasFullLinks is false while the server lacks CPU time, because probes wait for the cores too.
-func (s *server) hasFullLinks() bool { return s.health.HasLongQueues() && !s.lacksCPUTime.Load() }

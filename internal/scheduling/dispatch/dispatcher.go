@@ -226,9 +226,6 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 		d.scheduler.ReportCongestion(now)
 		d.verification.ReduceRate(now)
 	}
-	if d.options.HasFullLinks != nil && d.options.HasFullLinks() {
-		d.scheduler.ReportFullLinks(now)
-	}
 	d.scheduler.Tick(now)
 	actions := d.scheduler.TakeActions(now)
 	for _, action := range actions {

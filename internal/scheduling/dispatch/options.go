@@ -78,8 +78,6 @@ type Options struct {
 	// HasLongQueues, if set, reports whether the links or cores are too full for hedges, short slices and the usual rate
 	// of checks. It is called for each message to a worker.
 	HasLongQueues func() bool
-	// HasFullLinks, if set, is HasLongQueues for the links alone.
-	HasFullLinks func() bool
 	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.
 	HasClusterStatus func() bool
 	// BufferBytes is the memory of Objects. Incomplete uploads may reserve an eighth of it, and the slices of

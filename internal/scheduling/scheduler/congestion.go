@@ -26,12 +26,6 @@ func (s *Scheduler) ReportCongestion(now time.Duration) {
 	s.congestedUntil = max(s.congestedUntil, now+congestionHold/4)
 }
 
-func (s *Scheduler) hasFullLinks() bool { return s.now < s.fullLinksUntil }
-
-// ReportFullLinks tells the scheduler that the congestion is in the links. Late fetches then put many
-// bundles at risk, and each hedge for that would fetch its input again (journal/full-links.md).
-func (s *Scheduler) ReportFullLinks(now time.Duration) { s.fullLinksUntil = now + congestionHold/4 }
-
 // reviewCongestion is called by each sweep.
 func (s *Scheduler) reviewCongestion() {
 	var busyWorkerCount, lateWorkerCount, lateAttemptCount int

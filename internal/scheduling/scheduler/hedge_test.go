@@ -35,18 +35,6 @@ func TestIdleSlotsHedgeTheLowestRenditionOfABundleThatEndsLate(t *testing.T) {
 	require.Equal(t, job.LowestRendition, hedges[0].Bundle.Renditions)
 }
 
-func TestFullLinksLeaveABundleThatEndsLateUnhedged(t *testing.T) {
-	const encodeTime = ladderTimeout - 1500*time.Millisecond
-	f := newLadderFixture(t, NewPixelCosts(), 1, 3*time.Second, 3*time.Second)
-	f.addLadder(120, ladderTimeout, false)
-	first := f.takeActions()[0]
-	for f.time < encodeTime-time.Second {
-		f.ReportFullLinks(f.time)
-		f.heartbeats[first.Worker] = []Progress{{first.Bundle, float64(f.time+DefaultHeartbeatInterval) / float64(encodeTime)}}
-		require.Empty(t, f.advance(DefaultHeartbeatInterval))
-	}
-}
-
 func TestWorkerThatHasFailedIsRetriedIfNoOtherIsActive(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1, 1)

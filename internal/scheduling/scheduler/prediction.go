@@ -177,7 +177,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 		}
 		lateness := a.predictDelivery() - a.segment.deadline
 		// The results must also be stored in time.
-		isLate, isAtRisk := lateness > -s.tuning.DeadlineMargin/3, lateness > -riskMargin && a.Renditions != job.LowestRendition && !s.hasFullLinks()
+		isLate, isAtRisk := lateness > -s.tuning.DeadlineMargin/3, lateness > -riskMargin && a.Renditions != job.LowestRendition
 		if a.phase == uploading {
 			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
 		}

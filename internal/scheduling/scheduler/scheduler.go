@@ -88,7 +88,6 @@ type Scheduler struct {
 	nextSweepAt       time.Duration
 	nextPlanAt        time.Duration
 	congestedUntil    time.Duration
-	fullLinksUntil    time.Duration
 	nextDecayAt       time.Duration
 
 	workersByID map[WorkerID]*worker

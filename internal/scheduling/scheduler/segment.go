@@ -194,9 +194,9 @@ func (s *Scheduler) setPending(g *segment, pending job.RenditionSet) {
 }
 
 // isReliable reports whether a job needs no other attempt for the attempt's slice. The lowest rendition
-// does not take the risk of a bundle that is only just in time. On full links, only that rendition is worth a late attempt's hedge.
+// does not take the risk of a bundle that is only just in time.
 func (s *Scheduler) isReliable(a *attempt, rendition int) bool {
-	return !s.tuning.Hedging || (!a.isLate || rendition > 0 && s.hasFullLinks()) && (!a.isAtRisk || rendition > 0) && a.worker.liveness == responsive
+	return !s.tuning.Hedging || !a.isLate && (!a.isAtRisk || rendition > 0) && a.worker.liveness == responsive
 }
 
 // estimateMissingWork returns the work that a pending job needs besides its attempts.
