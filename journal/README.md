@@ -126,6 +126,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [time-budget](time-budget.md): where the time goes in the main job at full size
 - [separate-machines](separate-machines.md): all bytes, and ten times the counts, on up to 144 servers
 - [full-links](full-links.md): a busy server is not a slow one
+- [link-steps](link-steps.md): small steps of shedding while few links are full
 - [scaling](scaling.md): from the peak to ten times the peak
 - [placement](placement.md): shards by load and weight, and how a server finds its weight
 - [shard-splits](shard-splits.md): growing beyond the initial shard count

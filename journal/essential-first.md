@@ -104,7 +104,7 @@ Twenty servers in virtual time, with the load of `fulllinks_test.go` from a mass
 | The same, and late probes on most links are a signal too | 0, 0.95, 0.024 | 0, 0.29, 0.155 |
 | **After 0.75 s, but the line ignores the size of its delay, and jobs are given up after 2 s;** two seeds | 0, 0.99, 0.006 in both | 0, 0.65, 0.065; 5, 0.66, 0.064 |
 
-So nearly full links have **not** gained, and at 80% the cluster now sheds where it used to miss a tenth of 720p60. With two thirds of the needed bandwidth, `TestSaturatedLinkShedsRenditions` had 77 and 97 missed entries and no violation,
+So nearly full links had **not** gained, and at 80% the cluster shed far too much. [Smaller steps](link-steps.md) have since removed that; the 0.94 was a good run of a wide range. With two thirds of the needed bandwidth, `TestSaturatedLinkShedsRenditions` had 77 and 97 missed entries and no violation,
 where [the first design](overload.md#what-each-change-gains) had 304.
 
 ## What stands in the way

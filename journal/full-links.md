@@ -49,7 +49,7 @@ So while half of a busy server's probes wait, it hedges copies only after 1 s, f
 | 0.25 | 0.81, 0.64 | 17, 18 |
 | **0.5** | 0.93, 0.84 | 16, 16 |
 
-That is weak evidence by itself. On separate machines with links 70% full, it took `capacity_share` from 0.62 to 0.89 and the violations from 120 to 25, but those were single runs on different VMs.
+The share is [now 0.25](link-steps.md). That is weak evidence by itself. On separate machines with links 70% full, it took `capacity_share` from 0.62 to 0.89 and the violations from 120 to 25, but those were single runs on different VMs.
 
 ## Repair
 
