@@ -30,7 +30,7 @@ Links 80% full. Each cell has `capacity_share`, and in parentheses the violation
 | Steps as for the cores | 0.59, 0.80, 0.41 (9) | 0.58, 0.71, 0.84, 0.76, 0.79 (2) | 0.74, 0.051, 10 |
 | **Small steps** | 0.85, 0.83, 0.83 | 0.78, 0.85 (1), 0.82, 0.86, 0.83 | 0.83, 0.067, 12 |
 
-Seeds 4 and 5 had 0.79 and 0.80 with small steps. The mean of `missed_share` for 70a3d63d includes 0.001 from the run that shed half; its median is 0.083. So the cluster is as good as before, within the noise, and varies less.
+Seeds 4 and 5 had 0.79 and 0.80 with small steps, and two more runs of seed 1 had 0.84 and 0.74. The mean of `missed_share` for 70a3d63d includes 0.001 from the run that shed half; its median is 0.083. So the cluster is as good as before, within the noise, and varies less.
 At 70% full, seeds 11 and 12 had 0.99 and 0.99, against 0.98 and 0.99 for 70a3d63d, with no violation and no gap in 160p30.
 
 ## Options
