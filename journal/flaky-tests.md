@@ -120,3 +120,8 @@ About 138,000 further executions of the short tests, in separate processes, had 
 ## An expected failure that passed by chance
 
 `TestFilesOnSeveralServersKeepTheirOrderThroughAFailover` passed in 4 of 500 runs, which fails CI: the servers' retries can keep the order by chance. It now has four rounds instead of one.
+
+## Open: viewers stall after publishers restart in low latency
+
+`TestPartsKeepThePromisesWhenPublishersExit` failed in 11 of 69 runs on busy cores, with and without the [steps for links](link-steps.md), and in 2 of 49 at 70a3d63d.
+Every failure is at 27 to 30 s, after the restart: mostly a stall of a few milliseconds, twice one of 0.6 s or more, and twice `part_late`. It is not traced.
