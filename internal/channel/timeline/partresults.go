@@ -101,7 +101,7 @@ func (v *variantParts) addDeadlines(parts []media.Part, savedAt time.Duration) {
 	for index := len(v.deadlines); index < len(parts); index++ {
 		deadline := savedAt + job.PartResultTimeout
 		if index > 0 {
-			deadline = max(deadline, v.deadlines[index-1]+parts[index].Duration*3/4)
+			deadline = max(deadline, v.deadlines[index-1]+getMinDeadlineStep(parts[index]))
 		}
 		v.deadlines = append(v.deadlines, deadline)
 	}
@@ -220,6 +220,7 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 	if isComplete { // Its entries' deadline is later by the extension, and appends must stay even.
 		draft.newestDueAt += draft.extension
 	}
+	isBurstStart := isComplete && source.Index == 0 && draft.wereSavedTogether(source.Parts)
 	var batch []Record
 	for index := draft.getCount(); index < len(source.Parts); index++ {
 		if index == lastIndex && source.selectedCount > 0 && !c.hasReached(draft.newestDueAt, now) {
@@ -240,6 +241,11 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 		if isComplete && index == lastIndex-1 && source.Parts[lastIndex].Duration < minSinglePartDuration {
 			continue
 		}
+		// Viewers have no buffer at a broadcast's start. So a part waits until the next one can follow in real time, or all are decided.
+		if isBurstStart && index < lastIndex && !c.hasReached(draft.deadlines[index+1]-source.Parts[index].Duration, now) &&
+			(index < lastIndex-1 || draft.decideNextPart(source, func(int) bool { return false }) == nil) {
+			continue
+		}
 		for rendition := range source.variants.renditions {
 			source.variants.renditions[rendition].proposed = job.NewPartMask(0, index+1)
 		}
@@ -254,6 +260,19 @@ func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time
 	}
 	return records
 }
+
+// wereSavedTogether reports whether every deadline follows the previous one as closely as addDeadlines allows.
+func (v *variantParts) wereSavedTogether(parts []media.Part) bool {
+	for index := 1; index < len(parts); index++ {
+		if v.deadlines[index]-v.deadlines[index-1] != getMinDeadlineStep(parts[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+// getMinDeadlineStep returns the least time from the previous part's deadline to that of part.
+func getMinDeadlineStep(part media.Part) time.Duration { return part.Duration * 3 / 4 }
 
 // isLowestInGap reports whether the lowest rendition has missed the last maxGracePartCount parts, up to those of the
 // segment at sequence. It probably has no worker then, and further waiting would only keep the viewers' buffers low.

@@ -109,6 +109,24 @@ func TestVariantsAdvanceTogetherAtTheLastResultOrTheDeadline(t *testing.T) {
 	require.Equal(t, "ok deadline>160p30 deadline>160p30 shed>160p30", o.summarize(1), "the first part has decided on the jobs")
 }
 
+func TestWholeFirstSegmentListsNoPartThatItsSuccessorCannotFollowInRealTime(t *testing.T) {
+	o := newOwnerWithPartJobs(t)
+	o.save(o.newPartSource("a", 0, 8), 1)
+	feed, _ := o.GetFeed(0)
+	require.NoError(t, o.offerParts(0, 0, 0, 2))
+	for index := range 2 {
+		for o.now+commitInterval < feed.Deadlines[index+1]-testPart.Duration {
+			o.advance(commitInterval)
+			o.requireVariantsAt(PartPosition{Index: index})
+		}
+		o.advance(commitInterval)
+		o.requireVariantsAt(PartPosition{Index: index + 1})
+	}
+	require.NoError(t, o.offerParts(0, 0, 0, 8))
+	o.advance(commitInterval)
+	o.requireVariantsAt(PartPosition{Sequence: 1})
+}
+
 func TestGapLastsToTheEndOfTheGOPUnlessAnAttemptResumes(t *testing.T) {
 	o := newOwnerWithPartJobs(t)
 	o.save(o.newPartSource("a", 0, 8), 4)
