@@ -54,8 +54,8 @@ The machine was busy with other tests, and its calibration varied by a fifth. Ce
 | Every 4 s | 66, 84 | 92, 82 (and one segment missed 360p30 and 480p30) |
 
 The ranges overlap, but the median with 2 s GOPs is 11% lower. **That is not cleared:** it needs a quiet machine and the method of `docs/capacity.md`.
-The first suspect is the higher delay cost beside idle slots, since a small pool in a shortfall rarely has a backlog.
+The simulator does not show it. With the same pool and 64 seeds, `capacity_share` went from 0.974 to 0.978, and from 0.976 to 0.971 with `encode_noise=0.1`.
 
 ## Upgrade
 
-The upgrade tests from e2371330 passed on ebd303e6. Those from earlier releases were not repeated.
+The upgrade tests from e2371330 passed on 9ea85185. Those from earlier releases were not repeated.
