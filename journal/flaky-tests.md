@@ -125,3 +125,8 @@ About 138,000 further executions of the short tests, in separate processes, had 
 
 `TestPartsKeepThePromisesWhenPublishersExit` failed in 11 of 69 runs on busy cores, with and without the [steps for links](link-steps.md), and in 2 of 49 at 70a3d63d.
 Every failure is at 27 to 30 s, after the restart: mostly a stall of a few milliseconds, twice one of 0.6 s or more, and twice `part_late`. It is not traced.
+
+## A gap at a cold start
+
+`TestLowLatencyViewersDoNotStallThroughSheddingAndItsEnd/large_workers` had one gap in the lowest rendition, at second 4, in one of four whole runs of its package on a saturated machine.
+It then passed 64 of 64 runs by itself. It failed 1 of 211 runs in release 0.4.0 too, and is still not traced.
