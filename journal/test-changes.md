@@ -526,3 +526,8 @@ No scenario file, existing rule or CI step changed. Nobody else has read its rep
 | `TestSourcesPassTheBacklogsOfOtherClasses`, `TestBacklogStaysOutOfTheRunQueue`, the report's two new rules | Stricter |
 | Six former expected failures of `sim` and `scheduler`, and `TestFloodedServersRecoverFromCPUStarvation` | Stricter: the same workloads and limits must now pass. The simulator sets no memory limit for streams; its three tests of streams also pass with the product's. The reader did not run the last test. |
 | `TestStalledAttemptsTimeOutAndAreRepeated`, `fakeCluster`, `TestSilentWorkersKeepTheirDescriptors`, `TestOnlyASmallHeapWithRoomIsCollectedLessOften`, `TestMemberThatDiffersFromTheMajorityRejoins`, `TestOverloadedServerConfirmsACommittedResult`, `TestFilesOnSeveralServersKeepTheirOrderThroughAFailover` | As strict |
+
+## The metadata store's failing disks
+
+`TestFailedInstanceReleasesItsDatabase` failed 1 of 4 runs of its package on three busy cores. Its file size limit had failed a write to the database in memory before one to the log, and etcd then never frees that database.
+No disk fault can do that, so the test now fails only the log's descriptor, twice and under the same workload, and also checks the cause. `TestSelectRecoverySource` changed with [a fix](bugs/failed-start-discards-newest-log.md).

@@ -117,20 +117,37 @@ func (rs reports) selectRecoverySource(names []string) (*report, error) {
 			}
 		}
 	}
-	candidates := withData
-	if len(healthy) > len(merged)/2 {
-		candidates = healthy // A member that cannot run counts as a lost disk.
-	}
-	if len(candidates) == 0 {
+	if len(withData) == 0 {
 		return rs.selectFirstMember(names)
 	}
-	source := slices.MaxFunc(candidates, func(a, b *report) int { return a.Last.compare(b.Last) })
+	newest := findNewestReport(withData)
+	if len(healthy) <= len(merged)/2 {
+		return rs.checkSource(newest, newest, names)
+	}
+	// A member that cannot run is passed over, unless only its log is certain to hold every commit.
+	source, err := rs.checkSource(findNewestReport(healthy), newest, names)
+	if errors.Is(err, errNoProof) && newest.Last.compare(source.Last) > 0 {
+		if failed, err := rs.checkSource(newest, newest, names); failed != nil && !errors.Is(err, errNoProof) {
+			return failed, err
+		}
+	}
+	return source, err
+}
+
+func findNewestReport(stopped []*report) *report {
+	return slices.MaxFunc(stopped, func(a, b *report) int { return a.Last.compare(b.Last) })
+}
+
+// checkSource returns the results of selectRecoverySource for a recovery from source. newest has the newest log in rs.
+func (rs reports) checkSource(source, newest *report, names []string) (*report, error) {
 	if _, err := rs.planRoles(source, names); err != nil {
 		return nil, err
 	}
-	switch missing, group := rs.listMissing(merged), rs.listGroup(source, names); {
-	case len(missing) == 0 || rs.provesCompleteness(source, group):
+	switch missing, group := rs.listMissing(rs.mergeNames(names)), rs.listGroup(source, names); {
+	case (len(missing) == 0 && source.Last == newest.Last) || rs.provesCompleteness(source, group):
 		return source, rs.checkMarkers(source, rs.listReturnedVotes(source, names))
+	case len(missing) == 0:
+		return source, fmt.Errorf("%w: member %q has a newer log, but cannot run", errNoProof, newest.Name)
 	case len(group) == 1:
 		return source, fmt.Errorf("%w: the disk of %q lists no other member, but may be an old copy; start the added members %q", errNoProof, source.Name, missing)
 	default:
@@ -154,7 +171,7 @@ func (rs reports) selectFirstMember(names []string) (*report, error) {
 	return rs[names[0]], nil
 }
 
-// provesCompleteness reports whether the log of source, the newest, holds every commit.
+// provesCompleteness reports whether the log of source holds every commit.
 //
 // The first commit that it lacks would have needed a majority of the voters that it lists. Each of
 // those would be a suspect now: unreachable, or with a disk that has lost the entry. An old disk

@@ -10,6 +10,10 @@ func TestSelectRecoverySource(t *testing.T) {
 	names := []string{"a", "b", "c"}
 	at := func(term, index uint64) report { return report{Last: position{Term: term, Index: index}} }
 	failed := report{Last: position{Term: 9, Index: 9}, HasFailed: true}
+	voters := configuration{newMemberID("a"): true, newMemberID("b"): true, newMemberID("c"): true}
+	continuous := func(index uint64) report {
+		return report{Last: position{Term: 3, Index: index}, Settled: voters, IsContinuous: true}
+	}
 	for name, test := range map[string]struct {
 		reports       []report
 		expected      string
@@ -18,7 +22,9 @@ func TestSelectRecoverySource(t *testing.T) {
 		"first start":                {reports: []report{{}, {}, {}}, expected: "a"},
 		"term outranks index":        {reports: []report{at(2, 99), at(3, 10), at(3, 9)}, expected: "b"},
 		"tie":                        {reports: []report{{}, at(3, 10), at(3, 10)}, expected: "b"},
-		"failed minority is skipped": {reports: []report{failed, at(3, 9), at(3, 10)}, expected: "c"},
+		"failed minority is skipped": {reports: []report{failed, continuous(9), continuous(10)}, expected: "c"},
+		"failed member is no newer":  {reports: []report{failed, at(3, 9), at(9, 9)}, expected: "c"},
+		"other disks may be old":     {reports: []report{failed, at(3, 9), at(3, 10)}, expected: "a"},
 		"failed member is needed":    {reports: []report{failed, {}, at(3, 10)}, expected: "a"},
 		"majority is not enough":     {reports: []report{at(1, 1), at(1, 1)}, expectedError: "unreachable"},
 		"running member":             {reports: []report{{}, {}, {State: StateRunning}}, expectedError: "is running"},

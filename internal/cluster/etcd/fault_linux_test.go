@@ -66,17 +66,39 @@ func TestRecoveriesWithTwoFailingDisksLoseNoCommit(t *testing.T) {
 	c.waitUntilRecovered()
 }
 
+// Only the log fails. A file size limit would also apply to the database in memory, unlike a failure of the disk.
 func TestFailedInstanceReleasesItsDatabase(t *testing.T) {
 	t.Parallel()
-	c := startProcessCluster(t, 3)
-	for range 2 {
-		c.setDiskFailing(true, 0)
-		c.setDiskFailing(false, 0)
-		c.waitUntilRecovered()
+	if runInOwnProcess(t) {
+		return
 	}
-	testenv.WaitUntil(t, testTimeout, "only the running instance has a database", func() bool {
-		return len(listDescriptors(t, c.processes[0].Process.Pid, "memfd:sparecast-metadata")) == 1
+	specs := createSpecs(t, 3)
+	servers := startServers(t, specs)
+	startWorkload(t, startClient(t, specs[0].Members), "counter")
+	waitUntilHealthy(t, servers[0].Store)
+	for range 2 {
+		failing := servers[0].supervisor.instance.Load()
+		failLogWrites(t, failing)
+		testenv.WaitUntil(t, testTimeout, "the member has failed", func() bool { return failing.ctx.Err() != nil })
+		require.ErrorContains(t, context.Cause(failing.ctx), saveFailureMessage)
+		testenv.WaitUntil(t, testTimeout, "the instance has stopped", func() bool { return servers[0].supervisor.instance.Load() != failing })
+		waitUntilHealthy(t, servers[0].Store)
+	}
+	testenv.WaitUntil(t, testTimeout, "only the running instances have a database", func() bool {
+		return len(listDescriptors(t, os.Getpid(), "memfd:sparecast-metadata")) == len(specs)
 	})
+}
+
+// runInOwnProcess runs the test in a child, so that it counts no database of another test. In that child it returns false.
+func runInOwnProcess(t *testing.T) bool {
+	if os.Getenv("TEST_HAS_OWN_PROCESS") != "" {
+		return false
+	}
+	command := testenv.NewTestCommand(t)
+	command.Env = append(command.Env, "TEST_HAS_OWN_PROCESS=1")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return true
 }
 
 func TestFailedJoinReleasesItsDatabase(t *testing.T) {
@@ -103,11 +125,7 @@ func TestFailedSnapshotReleasesItsDatabase(t *testing.T) {
 
 // runFailedJoin calls injectFailure before a joining member has received a message.
 func runFailedJoin(t *testing.T, expectedCause string, injectFailure func(failing *instance, others []*testServer), modifiers ...func(*Options)) {
-	if os.Getenv("TEST_HAS_OWN_PROCESS") == "" { // Other tests' databases must not be counted.
-		command := testenv.NewTestCommand(t)
-		command.Env = append(command.Env, "TEST_HAS_OWN_PROCESS=1")
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+	if runInOwnProcess(t) {
 		return
 	}
 	specs := createSpecs(t, 3)

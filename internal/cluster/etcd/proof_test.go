@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -149,6 +150,36 @@ func TestRecoveryThatAVoterHasMissedLosesNoCommit(t *testing.T) {
 // Member 1 has failed, so a recovery needs the vote of member 2. Member 1 misses it, and then meets member 0's old disk.
 func TestVoterThatHasMissedAReturnedVoteVouchesForNoOldDisk(t *testing.T) {
 	t.Parallel()
+	specs, servers := commitWithAReturnedVoteAndRevertDisk(t)
+	startServer(t, specs[2])
+	require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
+	waitUntilHealthy(t, servers[0].Store)
+	testenv.WaitUntil(t, testTimeout, "member 1 has removed its marker", func() bool { return len(servers[1].supervisor.disk.listMarkers()) == 0 })
+}
+
+// The only log with the commit is readable, but its member fails to start.
+func TestFailedStartOfTheMemberWithTheNewestLogLosesNoCommit(t *testing.T) {
+	t.Parallel()
+	specs, servers := commitWithAReturnedVoteAndRevertDisk(t)
+	var isConnected atomic.Bool
+	newest := startServer(t, specs[2], filterRequests(func(*http.Request) error {
+		if !isConnected.Load() {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}))
+	occupied, err := listenTCP(specs[2].EtcdClientListenAddress)
+	require.NoError(t, err)
+	isConnected.Store(true)
+	testenv.WaitUntil(t, testTimeout, "the status names member 2, or the others resume", func() bool {
+		return strings.Contains(newest.GetStatus().Problem, `"server-2" has the newest log, but cannot run`) || servers[0].IsReady()
+	})
+	require.NoError(t, occupied.Close())
+	require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
+}
+
+// commitWithAReturnedVoteAndRevertDisk returns members 0 and 1, which both lack the second of two commits, and wait for member 2.
+func commitWithAReturnedVoteAndRevertDisk(t *testing.T) ([]serverSpec, []*testServer) {
 	specs, old := createSpecs(t, 3), t.TempDir()
 	var isCutOff atomic.Bool
 	servers := []*testServer{startServer(t, specs[0]), startServer(t, specs[1], filterRequests(func(request *http.Request) error {
@@ -178,8 +209,5 @@ func TestVoterThatHasMissedAReturnedVoteVouchesForNoOldDisk(t *testing.T) {
 	servers = startServers(t, specs[:2])
 	testenv.WaitUntil(t, testTimeout, "the members resume or ask for an operator", func() bool { return servers[0].IsReady() || servers[0].GetStatus().NeedsOperator })
 	require.False(t, servers[0].IsReady(), "the recovery has dropped a confirmed commit")
-	startServer(t, specs[2])
-	require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
-	waitUntilHealthy(t, servers[0].Store)
-	testenv.WaitUntil(t, testTimeout, "member 1 has removed its marker", func() bool { return len(servers[1].supervisor.disk.listMarkers()) == 0 })
+	return specs, servers
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -140,6 +141,9 @@ func (l *raftLog) copyTo(logger *zap.Logger, directory string, clusterID uint64,
 		}
 	}
 	metadata, _ := proto.Marshal(&pb.Metadata{NodeID: new(uint64(l.id)), ClusterID: &clusterID}) // No field can fail.
+	// A child that is forked now would hold the lock on the log's file until its exec, so etcd could not open that file.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	file, err := wal.Create(logger, getLogDirectory(directory), metadata)
 	if err != nil {
 		return fmt.Errorf("create the log in %s: %w", directory, err)

@@ -66,8 +66,10 @@ func (s *Store) GetStatus() Status {
 	members, names := latest.findConfiguration(), s.options.listMemberNames()
 	if leader := latest.findLeader(); leader != nil {
 		status.Leader = leader.Name
-	} else if _, err := latest.selectRecoverySource(names); err != nil {
+	} else if source, err := latest.selectRecoverySource(names); err != nil {
 		status.Problem, status.NeedsOperator = err.Error(), errors.Is(err, errNoProof) && s.poller.areAbsent(latest.listMissing(names)...)
+	} else if source.HasFailed {
+		status.Problem = fmt.Sprintf("member %q has the newest log, but cannot run; repair its disk, or stop its server", source.Name)
 	}
 	for _, name := range names {
 		member := MemberStatus{Name: name, State: StateUnreachable, IsVoter: members[members.findID(name)]}
