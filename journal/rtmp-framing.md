@@ -23,10 +23,19 @@ The cost is within the noise: in three alternating runs of `BenchmarkStreams/rtm
 - Without an audio header, FFmpeg takes the FLV flags, which say 44.1 kHz stereo for all AAC. Here the first second's timestamps give the rate, and the first element gives mono or stereo.
 - Metadata without video used to be refused at once. It now counts after 4 s of audio without a video message.
 
+## Several raw AAC frames in one message
+
+FLV allows one, but FFmpeg decodes more. Release 0.4.0 left them in one ADTS frame, of which browsers play the first. Only the Huffman decoder of `codec/aac` finds their ends.
+
+| Option | Result |
+| --- | --- |
+| Cut at an end element and the next frame's first 8 bits | Not built: they occur by chance about once in 1,000 bytes, so it would damage valid streams. |
+| Parse a message when the next one's timestamp shows a gap | Not built: it holds every frame until the next, so a dropout loses one. |
+| Parse if a valid block follows any byte that could end one | 141 µs per second of stereo at 160 kbit/s, about a tenth of RTMP's cost. |
+| **The same, only at bytes like the message's start. After one find, parse every message.** | 25 µs (`BenchmarkCutBlock`, one run on a shared core). |
+
+A cut needs both blocks to be valid, and the first to end exactly there. `TestJoinedRawAACFramesAreSeparated` and `TestRawBlocksAreCutOnlyWhereTheyWereJoined` show it.
+
 ## Not done
 
-- Several raw AAC frames in one message stay in one ADTS frame. Finding their ends needs the Huffman decoder of the spectral data (`TestJoinedRawAACFramesAreSeparated`).
-  FLV allows one frame per message. The Go decoders tphakala/go-aac, skrashevich/go-aac and llehouerou/go-aac are LGPL or GPL, which a static MIT binary cannot take in. The module of the parser Comcast/gaad was not available.
-  An end element and the next frame's first 8 bits occur by chance about once in 1,000 bytes, so cutting there would damage valid streams.
-  An ADTS header can declare up to four blocks without their ends, but only the timestamps could give their number, and those equal a valid stream's with lost frames. None was built.
 - AAC Main, LTP, 960-sample frames and custom multichannel layouts stay refused with a reason. They are other profiles, not framings.

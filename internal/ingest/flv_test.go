@@ -12,7 +12,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const (
@@ -273,13 +272,15 @@ func TestEveryFLVFramingKeepsPicturesAndSound(t *testing.T) {
 	}
 }
 
-// FLV allows one raw frame in a message. Only a decoder of the spectral data can find where the next one starts.
+// FLV allows one raw frame in a message, but FFmpeg decodes more.
 func TestJoinedRawAACFramesAreSeparated(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "each frame has its own ADTS header", func(t *testing.T) {
-		const frameCount = 46 // 1 s.
-		tags := parseFLV(mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=size=160x90:duration=1 -f lavfi -i sine=sample_rate=48000:duration=1 -c:v libx264 -c:a aac -flvflags no_duration_filesize -f flv -"))
-		output := mpegtstest.ReadFrames(t, publishTags(t, joinAudioFrames(t, tags)))
-		require.GreaterOrEqual(t, len(output.Audio), frameCount, "each frame has its own ADTS header")
-	})
+	tags := parseFLV(mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=size=160x90:duration=1 -f lavfi -i sine=sample_rate=48000:duration=1 -c:v libx264 -c:a aac -flvflags no_duration_filesize -f flv -"))
+	expected := mpegtstest.ReadFrames(t, publishTags(t, tags)).Audio
+	actual := mpegtstest.ReadFrames(t, publishTags(t, joinAudioFrames(t, tags))).Audio
+	require.Len(t, actual, len(expected), "each frame has its own ADTS header")
+	for index, frame := range actual {
+		require.Equal(t, expected[index].Data, frame.Data, "frame %d", index)
+		require.InDelta(t, expected[index].PTS, frame.PTS, 90, "frame %d", index) // FLV has milliseconds.
+	}
 }

@@ -4,8 +4,9 @@
 - **Symptom.** A stream changed from stereo to mono between keyframes. Silence replaced 1.7 s with a GOP of 2 s, 8.6 s with one of 10 s, and in low latency 3.7 s, past the next keyframe.
 - **Cause.** A GOP has one audio configuration, which was that of its start. A segment with parts did not end for a change at all.
 - **Fix.** A segment with parts ends at the next keyframe, as others do. A GOP takes the configuration that has most of its sound in the segment or part that starts it (`segmenter/audiochange.go`).
-  In standard latency, a GOP of up to 4 s thus loses only the sound up to the nearest keyframe.
-- **Open.** Keeping the rest needs a discontinuity inside a GOP, or an AAC encoder. These were rejected by reasoning, and not built:
+  The GOP's other frames are converted to it, with [the decoder and encoder of MP4 files](../mp4-audio.md), which gained downsampling and a downmix (`aac.Converter`). So are those of a numbered segment.
+  An encoded block overlaps the next, so a segment or part that ends in converted sound waits for two more frames. Converting in parts then gives the same bytes as one conversion.
+- **Rejected** by reasoning, and not built:
 
 | Option | Why not |
 | --- | --- |
@@ -14,5 +15,6 @@
 | The same, with the GOP's earlier frames as a preroll | It [shows the keyframe again](fallback-part-shows-keyframe.md), and puts up to 15 s of bytes into one segment and its renditions. |
 | The sound in the next segment, before its keyframe | Players align a discontinuity with its earliest sample, which leaves a hole in each track. |
 
-- **Cost.** In low latency, the first part after a change can be short, which HLS allows for an independent one.
-- **Tests.** `TestAudioChangeLosesOnlyTheSoundUpToTheNearestKeyframe` and `TestPartsLoseNoSoundAfterTheKeyframeThatFollowsAnAudioChange`. `TestAudioChangeInsideAGOPLosesNoSound` is expected to fail.
+- **Cost.** A server spends about 30 ms of CPU per second of stereo, until the next keyframe. That sound has up to 240 kbit/s per channel, and of HE-AAC only the core. Frames of AAC Main that use prediction still become silence, which is counted.
+  In low latency, the first part after a change can be short, which HLS allows for an independent one.
+- **Tests.** `TestAudioChangeInsideAGOPLosesNoSound` and `TestPartsLoseNoSoundAtAnAudioChangeInsideAGOP` compare the decoded samples with the tone at their PTS. Also `TestRepairConvertsAudioInAnotherFormat` and `TestConversionInPartsEqualsOneConversion`.

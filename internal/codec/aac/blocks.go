@@ -29,7 +29,7 @@ func SplitBlocks(frames []media.Sample) (blocks []Block) {
 		for index := 0; len(data) > checksumSize; index++ {
 			size := len(data) - checksumSize
 			if index+1 < count {
-				if blockSize, isValid := newDecoder(header.Config).readBlock(data[:size]); isValid {
+				if blockSize := header.Config.measureBlock(data[:size]); blockSize > 0 {
 					size = blockSize
 				}
 			}

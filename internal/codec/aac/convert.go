@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
-	// The resampler's filter has tapCount taps for each of phaseCount positions between two samples.
-	tapCount, phaseCount = 32, 1024
 	// maxDriftTicks is how far a block's PTS may be from the end of those before it in one run.
 	maxDriftTicks = MaxAudioGap / 2
+	// maxBacklogTicks exceeds 8 blocks at any sample rate. No player would play a block that is so late.
+	maxBacklogTicks = 3 * media.TicksPerSecond / 2
 )
 
 // UnifyBlocks returns blocks in one configuration, with the highest sample rate and channel count of those that are not generated silence. It
@@ -26,24 +25,20 @@ func UnifyBlocks(blocks []Block) (unified []Block, failedConfigs []AudioConfig) 
 		}
 	}
 	for len(blocks) > 0 {
-		first, count := blocks[0], 1
-		for ; count < len(blocks) && blocks[count].Config == first.Config; count++ {
-			if drift := blocks[count].PTS - first.PTS - first.Config.convertBlocks(count); max(drift, -drift) > maxDriftTicks {
-				break
-			}
-		}
-		run, isValid := blocks[:count], true
+		first := blocks[0]
+		count := countRun(blocks, first.Config, first.PTS, 0)
+		run, invalidCount := blocks[:count], 0
 		switch {
 		case first.Config == target:
 		case slices.ContainsFunc(run, hasSound):
-			run, isValid = convertRun(run, target)
+			run, invalidCount = newRunConverter(first, target).convert(run, nil)
 		default:
 			run = nil
 			for target.convertBlocks(2*len(run)+1) < first.Config.convertBlocks(2*count) || len(run) == 0 {
 				run = append(run, Block{target, first.PTS + target.convertBlocks(len(run)), target.GetSilentBlock()})
 			}
 		}
-		if !isValid && !slices.Contains(failedConfigs, first.Config) {
+		if invalidCount > 0 && !slices.Contains(failedConfigs, first.Config) {
 			failedConfigs = append(failedConfigs, first.Config)
 		}
 		unified, blocks = append(unified, run...), blocks[count:]
@@ -58,80 +53,75 @@ func (c AudioConfig) convertBlocks(count int) int64 {
 	return int64(count) * BlockSize * media.TicksPerSecond / int64(c.GetSampleRate())
 }
 
-// convertRun encodes consecutive blocks of one configuration in target, which has at least their rate and channels.
-func convertRun(blocks []Block, target AudioConfig) (converted []Block, isValid bool) {
-	source, startPTS := blocks[0].Config, blocks[0].PTS
-	sourceRate, targetRate := int64(source.GetSampleRate()), int64(target.GetSampleRate())
-	decoder, sourceChannels, filters := newDecoder(source), mapChannels(source, target), getResamplingFilters()
-	// input holds the decoded samples from inputStart on, counting tapCount/2-1 zeros before the first.
-	input, inputStart := make([][]float64, source.GetChannelCount()), int64(0)
-	for channel := range input {
-		input[channel] = make([]float64, tapCount/2-1)
+// countRun returns the number of leading blocks that continue a run in config, which has earlierCount blocks from startPTS on.
+func countRun(blocks []Block, config AudioConfig, startPTS int64, earlierCount int) int {
+	for index, block := range blocks {
+		if drift := block.PTS - startPTS - config.convertBlocks(earlierCount+index); block.Config != config || max(drift, -drift) > maxDriftTicks {
+			return index
+		}
 	}
-	previous, current := make([][BlockSize]float64, len(sourceChannels)), make([][BlockSize]float64, len(sourceChannels))
-	isValid = true
-	for index := range (int64(len(blocks))*targetRate+sourceRate/2)/sourceRate + 1 {
-		inputEnd := (index + 1) * BlockSize * sourceRate / targetRate
-		for inputStart+int64(len(input[0])) < inputEnd+tapCount {
-			data := source.GetSilentBlock()
-			if len(blocks) > 0 {
-				data, blocks = blocks[0].Data, blocks[1:]
-			}
-			isValid = decoder.appendSamples(input, data) && isValid
-		}
-		for offset := range int64(BlockSize) {
-			position := (index*BlockSize+offset)*sourceRate*phaseCount/targetRate - inputStart*phaseCount
-			for channel, sourceChannel := range sourceChannels {
-				if sourceChannel >= 0 {
-					samples, sum := (*[tapCount]float64)(input[sourceChannel][position/phaseCount:]), 0.0
-					for tap, factor := range &filters[position%phaseCount] {
-						sum += factor * samples[tap]
-					}
-					current[channel][offset] = sum
-				}
-			}
-		}
-		for channel := range input {
-			input[channel] = slices.Delete(input[channel], 0, int(inputEnd-inputStart))
-		}
-		if inputStart = inputEnd; index > 0 {
-			converted = append(converted, Block{target, startPTS + target.convertBlocks(len(converted)), encodeBlock(target, previous, current)})
-		}
-		previous, current = current, previous
-	}
-	return converted, isValid
+	return len(blocks)
 }
 
-// getResamplingFilters returns windowed sinc filters for interpolation.
-var getResamplingFilters = sync.OnceValue(func() *[phaseCount][tapCount]float64 {
-	const beta = 7
-	filters := new([phaseCount][tapCount]float64)
-	for phase := range filters {
-		for tap := range tapCount {
-			filters[phase][tap] = 1
-			if distance := float64(tap-(tapCount/2-1)) - float64(phase)/phaseCount; distance != 0 {
-				filters[phase][tap] = math.Sin(math.Pi*distance) / (math.Pi * distance) * computeKaiserWindow(distance/(tapCount/2), beta) / computeKaiserWindow(0, beta)
+// RemoveBacklog bounds the work of a conversion by the duration of blocks, which may hold far more samples than they last.
+func RemoveBacklog(blocks []Block) (kept []Block) {
+	endPTS := int64(math.MinInt64)
+	for _, block := range blocks {
+		if block.PTS+maxBacklogTicks >= endPTS {
+			kept, endPTS = append(kept, block), max(endPTS, block.PTS)+block.Config.convertBlocks(1)
+		}
+	}
+	return kept
+}
+
+// Converter gives a track one configuration, a segment or part at a time. The zero value is ready for use.
+type Converter struct {
+	run *runConverter // That of the previous call's last frame, if that was converted.
+}
+
+// GetLookaheadTicks returns how much audio must follow a frame in source before it can be converted to target.
+func GetLookaheadTicks(source, target AudioConfig) int64 {
+	return 2 * max(source.convertBlocks(1), target.convertBlocks(1))
+}
+
+// ConvertFrames encodes in target each of the ADTS frames that has another configuration. Their PTS must increase, and those of the
+// result do. lookahead has the frames that follow, which are only read. silenceTicks counts blocks that are damaged or not AAC-LC.
+func (c *Converter) ConvertFrames(frames, lookahead []media.Sample, target AudioConfig) (result []media.Sample, silenceTicks int64) {
+	isCopied := func(frame media.Sample) bool { return GetAudioConfig(frame.Data) == target }
+	for len(frames) > 0 {
+		count, copies := 1, isCopied(frames[0])
+		for count < len(frames) && isCopied(frames[count]) == copies {
+			count++
+		}
+		run, blocks := frames[:count], []Block(nil)
+		if frames = frames[count:]; copies {
+			c.run, result = nil, appendIncreasing(result, run...)
+		} else {
+			blocks = RemoveBacklog(SplitBlocks(run))
+		}
+		for len(blocks) > 0 {
+			if c.run == nil || c.run.target != target || c.run.countContinuing(blocks) == 0 {
+				c.run = newRunConverter(blocks[0], target)
 			}
+			count, following := c.run.countContinuing(blocks), []Block(nil)
+			if count == len(blocks) && len(frames) == 0 {
+				following = SplitBlocks(lookahead)
+			}
+			converted, invalidCount := c.run.convert(blocks[:count], following)
+			for _, block := range converted {
+				data, _ := target.AppendFrame(nil, block.Data) // maxChannelBits keeps it within MaxADTSFrameSize.
+				result = appendIncreasing(result, media.Sample{PTS: block.PTS, DTS: block.PTS, Data: data})
+			}
+			blocks, silenceTicks = blocks[count:], silenceTicks+c.run.source.convertBlocks(invalidCount)
 		}
 	}
-	return filters
-})
+	return result, silenceTicks
+}
 
-// channelPositions names the channels of each channel configuration: center, left, right, surround (mono), surround left and
-// right, back left and right, and effects. Configuration 7 is read as FFmpeg and browsers read it.
-var channelPositions = [8]string{1: "C", 2: "LR", 3: "CLR", 4: "CLRS", 5: "CLRlr", 6: "CLRlrE", 7: "CLRlrbdE"}
-
-// mapChannels returns for each channel of target the channel of source that it copies, or -1.
-func mapChannels(source, target AudioConfig) (sourceChannels []int) {
-	positions := []byte(channelPositions[source.channelConfig])
-	for _, position := range []byte(channelPositions[target.channelConfig]) {
-		channel := slices.Index(positions, position)
-		if channel < 0 && target.channelConfig == 2 {
-			channel = 0
-		} else if channel < 0 && (position == 'l' || position == 'r') {
-			channel = slices.Index(positions, 'S')
-		}
-		sourceChannels = append(sourceChannels, channel)
+// appendIncreasing appends frames in place of any that do not precede them, which the drift of a run can cause.
+func appendIncreasing(track []media.Sample, frames ...media.Sample) []media.Sample {
+	for len(track) > 0 && track[len(track)-1].PTS >= frames[0].PTS {
+		track = track[:len(track)-1]
 	}
-	return sourceChannels
+	return append(track, frames...)
 }

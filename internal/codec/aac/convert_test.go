@@ -47,7 +47,7 @@ func decodeBlocks(t testing.TB, blocks []aac.Block, options string) []float32 {
 
 // convertBlocks returns blocks in the configuration of format.
 func convertBlocks(blocks []aac.Block, rate, channelCount int) ([]aac.Block, []aac.AudioConfig) {
-	target := aac.FindAudioConfig(media.Format{AudioCodec: aac.DefaultAudioCodec, SampleRate: rate, ChannelCount: channelCount})
+	target := newConfig(rate, channelCount)
 	converted, failedConfigs := aac.UnifyBlocks(append([]aac.Block{{Config: target}}, blocks...))
 	return converted[1:], failedConfigs
 }
@@ -156,5 +156,78 @@ func BenchmarkUnifyBlocks(b *testing.B) {
 	blocks := aac.SplitBlocks(encodeFrames(b, 44100, 2, ""))
 	for b.Loop() {
 		convertBlocks(blocks, 48000, 2)
+	}
+}
+
+func newConfig(rate, channelCount int) aac.AudioConfig {
+	return aac.FindAudioConfig(media.Format{AudioCodec: aac.DefaultAudioCodec, SampleRate: rate, ChannelCount: channelCount})
+}
+
+func TestConversionInPartsEqualsOneConversion(t *testing.T) {
+	t.Parallel()
+	for _, rates := range [][2]int{{48000, 48000}, {44100, 48000}, {48000, 44100}, {8000, 48000}, {48000, 8000}} {
+		frames, target := encodeFrames(t, rates[0], 2, ""), newConfig(rates[1], 1)
+		expected, silenceTicks := new(aac.Converter).ConvertFrames(frames, nil, target)
+		require.Zero(t, silenceTicks)
+		lookaheadCount := int((aac.GetLookaheadTicks(newConfig(rates[0], 2), target)-1)/aac.GetAudioTicks(frames[0].Data)) + 1
+		var converter aac.Converter
+		var actual []media.Sample
+		for count := 1; len(frames) > 0; count = min(count%5+1, len(frames)) {
+			converted, _ := converter.ConvertFrames(frames[:count], frames[count:min(len(frames), count+lookaheadCount)], target)
+			actual, frames = append(actual, converted...), frames[count:]
+		}
+		require.Equal(t, expected, actual, "rates %v", rates)
+	}
+}
+
+func TestConversionToFewerSamplesSoundsLikeThatOfFFmpeg(t *testing.T) {
+	for name, test := range map[string]struct {
+		sourceCount, rate, channelCount int
+		filter                          string
+	}{
+		"lower rate":     {2, 44100, 2, "anull"},
+		"much lower":     {1, 8000, 1, "anull"},
+		"stereo to mono": {2, 48000, 1, "pan=mono|c0=0.5*FL+0.5*FR"},
+		"5.1 to stereo":  {6, 32000, 2, "pan=stereo|c0=FL+0.707*FC+0.707*BL|c1=FR+0.707*FC+0.707*BR"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			frames := encodeFrames(t, 48000, test.sourceCount, "-aac_pns 0")
+			converted, _ := new(aac.Converter).ConvertFrames(frames, nil, newConfig(test.rate, test.channelCount))
+			skippedCount := aac.BlockSize * test.channelCount // A first block lacks its overlap.
+			expected := decodeBlocks(t, aac.SplitBlocks(frames), fmt.Sprint("-af ", test.filter, ",aresample=", test.rate, ":cutoff=1"))
+			require.Greater(t, measureSNR(t, expected[skippedCount:], decodeBlocks(t, aac.SplitBlocks(converted), "")[skippedCount:]), 25.0)
+		})
+	}
+}
+
+func TestRawBlocksAreCutOnlyWhereTheyWereJoined(t *testing.T) {
+	t.Parallel()
+	for _, format := range [][2]int{{48000, 2}, {44100, 1}, {8000, 2}, {48000, 6}} {
+		config, blocks := newConfig(format[0], format[1]), aac.SplitBlocks(encodeFrames(t, format[0], format[1], ""))
+		var joined []byte
+		var cutter aac.BlockCutter
+		for _, block := range blocks {
+			joined = append(joined, block.Data...)
+			for _, data := range [][]byte{block.Data, slices.Concat(block.Data, make([]byte, 9)), slices.Concat(block.Data, []byte{0xff, 0xff})} {
+				_, rest := new(aac.BlockCutter).CutBlock(data, config)
+				require.Empty(t, rest)
+			}
+		}
+		for index, block := range blocks {
+			var actual []byte
+			actual, joined = cutter.CutBlock(joined, config)
+			require.Equal(t, block.Data, actual, "format %v, block %d", format, index)
+		}
+	}
+}
+
+// BenchmarkCutBlock takes 1 s of stereo with one block in each message.
+func BenchmarkCutBlock(b *testing.B) {
+	blocks := aac.SplitBlocks(encodeFrames(b, 48000, 2, "-b:a 160k"))
+	for b.Loop() {
+		for _, block := range blocks {
+			new(aac.BlockCutter).CutBlock(block.Data, block.Config)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package aac
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 // Further syntactic elements of ISO/IEC 14496-3, table 4.85.
@@ -18,6 +19,11 @@ type decoder struct {
 
 func newDecoder(config AudioConfig) *decoder {
 	return &decoder{config: config, streams: make([]channelStream, config.GetChannelCount()), synthesizers: make([]synthesizer, config.GetChannelCount())}
+}
+
+// clone returns a decoder that continues like d, without changing it.
+func (d *decoder) clone() *decoder {
+	return &decoder{config: d.config, streams: d.streams, synthesizers: slices.Clone(d.synthesizers), noise: d.noise}
 }
 
 // appendSamples appends BlockSize samples to each of channels. An invalid block counts as silence.
@@ -49,26 +55,34 @@ func (d *decoder) readBlock(data []byte) (size int, isValid bool) {
 		case element == elementPair && len(streams) >= 2:
 			r.readBits(4)
 			isValid, streams = d.readPair(r, &streams[0], &streams[1]), streams[2:]
-		case element == elementData:
-			isAligned, count := r.readBits(5)&1 == 1, r.readBits(8)
-			if count == math.MaxUint8 {
-				count += r.readBits(8)
-			}
-			if isAligned {
-				r.alignToByte()
-			}
-			r.position += 8 * count
-		case element == elementFill:
-			count := r.readBits(4)
-			if count == 15 {
-				count += r.readBits(8) - 1
-			}
-			r.position += 8 * count
 		default:
-			isValid = false
+			isValid = r.skipAncillaryElement(element)
 		}
 	}
 	return 0, false
+}
+
+// skipAncillaryElement skips a data or fill element after its type, and reports whether it is one.
+func (r *bitReader) skipAncillaryElement(element int) bool {
+	var count int
+	switch element {
+	case elementData:
+		isAligned := r.readBits(5)&1 == 1
+		if count = r.readBits(8); count == math.MaxUint8 {
+			count += r.readBits(8)
+		}
+		if isAligned {
+			r.alignToByte()
+		}
+	case elementFill:
+		if count = r.readBits(4); count == 15 {
+			count += r.readBits(8) - 1
+		}
+	default:
+		return false
+	}
+	r.position += 8 * count
+	return true
 }
 
 // readPair reads a channel_pair_element after its tag, and undoes its joint coding (4.6.8).

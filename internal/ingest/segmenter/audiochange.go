@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // Players take a new audio configuration only at a discontinuity, and that is possible only at a keyframe or recovery point.
-// The frames of a GOP that have another one become silence. See journal/bugs/audio-change-inside-a-gop.md.
+// The frames of a GOP that have another one are converted. See journal/bugs/audio-change-inside-a-gop.md.
 
 // audioChangeTolerance is how long after a keyframe a configuration may start and still count as that keyframe's.
 const audioChangeTolerance = second / 4
@@ -89,4 +90,39 @@ func (a *audioTrack) findConfig(startPTS, endPTS int64) (config aac.AudioConfig)
 		}
 	}
 	return config
+}
+
+// getConversionLookahead returns how many ticks of audio the conversion of the oldest cut c reads beyond its last frame, or 0.
+func (s *Segmenter) getConversionLookahead(c cut) int64 {
+	frames := s.audio.frames[:s.countAudioBefore(c.endPTS)]
+	if len(frames) == 0 {
+		return 0
+	}
+	source, target := aac.GetAudioConfig(frames[len(frames)-1].Data), s.chooseSegmentConfig(c)
+	if source == target || target == (aac.AudioConfig{}) {
+		return 0
+	}
+	return aac.GetLookaheadTicks(source, target)
+}
+
+// lacksConversionLookahead reports whether converting the oldest cut c now would leave a click at its end.
+func (s *Segmenter) lacksConversionLookahead(c cut) bool {
+	ticks := s.getConversionLookahead(c)
+	for _, frame := range s.audio.frames[s.countAudioBefore(c.endPTS):] {
+		ticks -= aac.GetAudioTicks(frame.Data)
+	}
+	return ticks > 0
+}
+
+// listConversionLookahead returns the audio frames after the oldest cut c that its conversion reads, with ptsOffset added to their PTS.
+func (s *Segmenter) listConversionLookahead(c cut, ptsOffset int64) (frames []media.Sample) {
+	ticks := s.getConversionLookahead(c)
+	for index := s.countAudioBefore(c.endPTS); ticks > 0 && index < len(s.audio.frames); index++ {
+		frame := s.audio.frames[index]
+		if index >= s.audio.mappedCount {
+			frame.PTS = s.audio.getTime(frame, c.endPTS)
+		}
+		frames, ticks = append(frames, media.Sample{PTS: frame.PTS + ptsOffset, Data: frame.Data}), ticks-aac.GetAudioTicks(frame.Data)
+	}
+	return frames
 }

@@ -1,7 +1,10 @@
 package segmenter_test
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,10 +12,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-// measureLossAtAudioChange sends 16 s whose audio changes from stereo to mono at changeTime, and returns the ticks of audio that are missing.
+// measureLossAtAudioChange sends 16 s whose audio changes from stereo to mono at changeTime, and returns the ticks of audio that are not copied.
 func measureLossAtAudioChange(t *testing.T, gopLength, changeTime int64) int64 {
 	const frameSize = 20
 	checked, mono := newCheckedSegmenter(t), aac.FindAudioConfig(media.Format{AudioCodec: aac.DefaultAudioCodec, SampleRate: 48000, ChannelCount: 1})
@@ -65,9 +67,84 @@ func TestPartsLoseNoSoundAfterTheKeyframeThatFollowsAnAudioChange(t *testing.T) 
 	}
 }
 
+// encodeTone returns toneSeconds of a tone whose phase depends only on the PTS.
+func encodeTone(t *testing.T, rate, channelCount int) (frames []media.Sample) {
+	signal := fmt.Sprint("0.5*sin(", toneFrequency, "*(t+1024/s))+0.01*random(0)") // The encoder delays its input by a frame, and distorts a tone without noise.
+	data := mpegtstest.RunFFmpeg(t, nil, fmt.Sprintf("-f lavfi -i aevalsrc=%s:s=%d:c=%dc:d=%d -c:a aac -aac_coder fast -aac_pns 0 -f adts -", signal, rate, channelCount, toneSeconds))
+	for len(data) > 0 {
+		header, _ := aac.ParseADTSHeader(data)
+		frames, data = append(frames, media.Sample{PTS: header.ConvertSamples(len(frames) * aac.BlockSize), Data: data[:header.FrameSize]}), data[header.FrameSize:]
+	}
+	for _, time := range listWrongTimes(t, frames, 0) {
+		require.True(t, time < second/10 || time > toneSeconds*second-second/10, "input at %d Hz is wrong at tick %d", rate, time)
+	}
+	return frames
+}
+
+const toneSeconds, toneFrequency = 9, 600 // In radians per second.
+
+// listWrongTimes decodes frames, and returns the PTS of each whose samples are not the tone at its PTS minus offset.
+func listWrongTimes(t *testing.T, frames []media.Sample, offset int64) (times []int64) {
+	var data []byte
+	for _, frame := range frames {
+		data = append(data, frame.Data...)
+	}
+	output, rate := mpegtstest.RunFFmpeg(t, data, "-f aac -i - -af pan=mono|c0=c0 -f f32le -"), float64(aac.GetAudioConfig(data).GetSampleRate())
+	samples := make([]float32, len(frames)*aac.BlockSize)
+	_, err := binary.Decode(output, binary.LittleEndian, samples)
+	require.NoError(t, err)
+	for index, frame := range frames {
+		for position, sample := range samples[index*aac.BlockSize:][:aac.BlockSize] {
+			if math.Abs(float64(sample)-0.5*math.Sin(toneFrequency*(float64(frame.PTS-offset)/second+float64(position)/rate))) > 0.05 {
+				times = append(times, frame.PTS-offset)
+				break
+			}
+		}
+	}
+	return times
+}
+
 func TestAudioChangeInsideAGOPLosesNoSound(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "ticks of audio are missing", func(t *testing.T) {
-		require.Zero(t, measureLossAtAudioChange(t, 60, 5*second), "ticks of audio are missing")
-	})
+	stereo := encodeTone(t, 48000, 2)
+	for _, other := range [][]media.Sample{encodeTone(t, 48000, 1), encodeTone(t, 44100, 2), encodeTone(t, 16000, 1)} {
+		for index, changeTime := range []int64{46 * second / 10, 54 * second / 10} {
+			earlier, later := stereo, other
+			if index == 1 {
+				earlier, later = other, stereo
+			}
+			isLater := func(frame media.Sample) bool { return frame.PTS >= changeTime }
+			count := slices.IndexFunc(earlier, isLater)
+			changeTime = earlier[count].PTS
+			audio, checked := slices.Concat(earlier[:count], later[slices.IndexFunc(later, isLater):]), newCheckedSegmenter(t)
+			for frameIndex := range int64(toneSeconds * 30) {
+				require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(frameIndex*frameTicks, frameIndex*frameTicks, frameIndex%60 == 0, 20)))
+				for ; audio[0].PTS < (frameIndex+1)*frameTicks; audio = audio[1:] {
+					require.NoError(t, checked.WriteAudio(audio[0]))
+				}
+			}
+			require.NoError(t, checked.Flush())
+			var tracks [][]media.Sample // One for each discontinuity.
+			for segmentIndex, segment := range checked.segments {
+				require.Zero(t, segment.Silence, "segment %d", segmentIndex)
+				if segmentIndex == 0 || segment.Discontinuity {
+					tracks = append(tracks, nil)
+				}
+				tracks[len(tracks)-1] = append(tracks[len(tracks)-1], checked.streams[segmentIndex].Audio...)
+			}
+			require.Len(t, tracks, 2)
+			offset := checked.streams[0].Video[0].PTS
+			for _, track := range tracks {
+				for _, time := range listWrongTimes(t, track, offset) {
+					// A decoder's first frame lacks its overlap, and the input's change is no clean splice.
+					isAtStart, isAtChange := time < track[0].PTS-offset+second/10, time > changeTime-second/10 && time < changeTime+second/5
+					require.True(t, isAtStart || isAtChange, "sound at tick %d is wrong after a change at %d", time, changeTime)
+				}
+			}
+		}
+	}
+}
+
+func TestPartsLoseNoSoundAtAnAudioChangeInsideAGOP(t *testing.T) {
+	TestAudioChangeInsideAGOPLosesNoSound(t)
 }

@@ -36,6 +36,7 @@ type outputState struct {
 
 	// audioConfig is the latest one that was output or inherited.
 	audioConfig aac.AudioConfig
+	converter   aac.Converter
 	isVideoOnly bool // See Previous.IsVideoOnly.
 	// lastAudioPTS and audioEnd are those of the latest output frame.
 	lastAudioPTS, audioEnd int64
@@ -87,7 +88,8 @@ func (s *Segmenter) prepareOldestCut(isFinal bool) bool {
 		c.endPTS = max(c.endPTS, min(s.audio.takenEnd+second/100, c.endDTS+maxAudioCutDelay+maxJitter))
 	}
 	wait := s.getAudioWait()
-	return s.mapAudio(c.endPTS, isFinal) || s.countAudioBefore(c.endPTS) < s.audio.mappedCount || isFinal || wait == 0 || s.getVideoHorizon()-c.endPTS >= wait
+	hasAudio := s.mapAudio(c.endPTS, isFinal) || s.countAudioBefore(c.endPTS) < s.audio.mappedCount
+	return hasAudio && !s.lacksConversionLookahead(*c) || isFinal || wait == 0 || s.getVideoHorizon()-c.endPTS >= wait
 }
 
 // buildSegment muxes the oldest cut segment and removes its frames from the queues.
@@ -146,7 +148,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	}
 	output.audioConfig = s.chooseSegmentConfig(c)
 	output.audioConfig.Describe(&info.Format)
-	audio := output.fillAudio(inputAudio, min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, isLast)
+	audio := output.fillAudio(inputAudio, s.listConversionLookahead(c, ptsOffset), min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, isLast)
 
 	segment := Segment{
 		Data: mpegts.Mux(s.getOutputBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
@@ -191,19 +193,16 @@ func (s *Segmenter) listAudio(endPTS, ptsOffset int64) []media.Sample {
 }
 
 // fillAudio returns a segment's audio track from startPTS to endPTS. It drops the frames that do not follow earlier ones.
-func (o *outputState) fillAudio(frames []media.Sample, startPTS, endPTS int64, isLast bool) (audio aac.FilledAudio) {
+func (o *outputState) fillAudio(frames, lookahead []media.Sample, startPTS, endPTS int64, isLast bool) (audio aac.FilledAudio) {
 	if o.audioConfig == (aac.AudioConfig{}) {
 		return audio
 	}
 	if o.format.AudioCodec == "" {
 		o.audioEnd = startPTS
 	}
-	frames = slices.DeleteFunc(frames, func(frame media.Sample) bool {
-		isLate := frame.PTS <= o.lastAudioPTS
-		o.lastAudioPTS = max(o.lastAudioPTS, frame.PTS)
-		return isLate
-	})
-	audio = aac.FillAudio(frames, o.audioConfig, o.audioEnd, endPTS)
+	frames, silenceTicks := o.converter.ConvertFrames(removeLateFrames(frames, o.lastAudioPTS), lookahead, o.audioConfig)
+	audio = aac.FillAudio(removeLateFrames(frames, o.lastAudioPTS), o.audioConfig, o.audioEnd, endPTS)
+	audio.SilenceTicks += silenceTicks
 	// A discontinuity may follow the last segment. There, a gap of over two frames splits the buffer of Chromium's native player.
 	if isLast && endPTS-audio.EndPTS > 2*aac.GetAudioTicks(audio.Frames[len(audio.Frames)-1].Data) {
 		silence := aac.FillAudio(nil, o.audioConfig, audio.EndPTS, endPTS)
@@ -211,6 +210,15 @@ func (o *outputState) fillAudio(frames []media.Sample, startPTS, endPTS int64, i
 	}
 	o.lastAudioPTS, o.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
 	return audio
+}
+
+// removeLateFrames removes the frames that do not follow lastPTS and all earlier ones.
+func removeLateFrames(frames []media.Sample, lastPTS int64) []media.Sample {
+	return slices.DeleteFunc(frames, func(frame media.Sample) bool {
+		isLate := frame.PTS <= lastPTS
+		lastPTS = max(lastPTS, frame.PTS)
+		return isLate
+	})
 }
 
 // chooseFrameRate prefers the expected rate, if any, where a segment is too short to contradict it:

@@ -15,14 +15,12 @@ const (
 	jitterBlockCount = 8
 	// maxLagTicks is how late overlapping sound may play before a block is left out. Viewers notice about three times as much.
 	maxLagTicks = media.TicksPerSecond / 25
-	// maxBacklogTicks exceeds jitterBlockCount blocks at any sample rate, so no track would play a block that is so late.
-	maxBacklogTicks = 3 * media.TicksPerSecond / 2
 )
 
 // buildAudioTracks returns one track with all sound, because browsers play only the first and keep its first configuration.
 // A further track has the frames of each configuration that cannot be converted whole. It comes first if it is another profile with most of the frames.
 func buildAudioTracks(frames []media.Sample, startPTS int64) (tracks []*track) {
-	blocks := removeBacklog(aac.SplitBlocks(frames))
+	blocks := aac.RemoveBacklog(aac.SplitBlocks(frames))
 	if len(blocks) == 0 {
 		return nil
 	}
@@ -36,17 +34,6 @@ func buildAudioTracks(frames []media.Sample, startPTS int64) (tracks []*track) {
 		tracks = slices.Insert(tracks, index, buildAudioTrack(originals, startPTS))
 	}
 	return tracks
-}
-
-// removeBacklog bounds the work of a conversion by the file's duration. A numbered segment may hold far more samples than it lasts.
-func removeBacklog(blocks []aac.Block) (kept []aac.Block) {
-	endPTS := int64(math.MinInt64)
-	for _, block := range blocks {
-		if block.PTS+maxBacklogTicks >= endPTS {
-			kept, endPTS = append(kept, block), max(endPTS, block.PTS)+aac.BlockSize*media.TicksPerSecond/int64(block.Config.GetSampleRate())
-		}
-	}
-	return kept
 }
 
 // buildAudioTrack takes blocks of one configuration. Browsers play them back to back whatever their durations, so

@@ -171,7 +171,11 @@ func (c *frameCollector) repairAudio(config aac.AudioConfig, exactDuration time.
 		startPTS, endPTS = first, last
 	}
 	// The segment gets the configuration that most of it has.
-	filled := aac.FillAudio(audio, aac.GetAudioConfig(audio[len(audio)/2].Data), startPTS, endPTS)
+	config = aac.GetAudioConfig(audio[len(audio)/2].Data)
+	if !c.keepsOnlyHeaders {
+		audio, _ = new(aac.Converter).ConvertFrames(audio, nil, config)
+	}
+	filled := aac.FillAudio(audio, config, startPTS, endPTS)
 	stream.Audio = filled.Frames
 	return hasChanged || filled.SilenceTicks > 0 || len(filled.Frames) != len(audio), nil
 }

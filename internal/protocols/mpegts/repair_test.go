@@ -1,6 +1,8 @@
 package mpegts_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +34,30 @@ func TestAudioMayStartOneLongFrameAfterTheVideo(t *testing.T) {
 	}
 	require.NoError(t, inspect(audioFrameTicks-1))
 	require.ErrorIs(t, inspect(audioFrameTicks+aac.MaxAudioGap+1), mpegts.ErrIrregular)
+}
+
+func TestRepairConvertsAudioInAnotherFormat(t *testing.T) {
+	t.Parallel()
+	encode := func(options string) mpegts.Stream {
+		stream, err := mpegts.Demux(mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i color=s=64x64:d=4 -f lavfi -i sine=d=4 -c:v libx264 -c:a aac -aac_coder fast "+options+" -f mpegts -"))
+		require.NoError(t, err)
+		return stream
+	}
+	stream, later := encode("-ar 44100 -ac 1"), encode("-ar 48000 -ac 2").Audio
+	changePTS := stream.Audio[0].PTS + 3*media.TicksPerSecond
+	stream.Audio = slices.Concat(
+		slices.DeleteFunc(stream.Audio, func(frame media.Sample) bool { return frame.PTS >= changePTS }),
+		slices.DeleteFunc(later, func(frame media.Sample) bool { return frame.PTS < changePTS }))
+	_, err := mpegts.InspectUpload(mpegts.Mux(nil, stream), 0)
+	require.ErrorIs(t, err, mpegts.ErrIrregular)
+	repaired, err := mpegts.Repair(mpegts.Mux(nil, stream), aac.AudioConfig{}, mpegts.LeadingGap{}, 0)
+	require.NoError(t, err)
+	_, err = mpegts.InspectUpload(repaired, 0)
+	require.NoError(t, err)
+	const rate = 8000
+	samples := mpegtstest.RunFFmpeg(t, repaired, fmt.Sprint("-i - -ar ", rate, " -f u8 -"))
+	require.InDelta(t, 4*rate, len(samples), rate/10)
+	for start := rate / 10; start < rate*39/10; start += rate / 20 {
+		require.Greater(t, slices.Max(samples[start:start+rate/20]), byte(134), "sample %d starts silence", start)
+	}
 }

@@ -110,11 +110,19 @@ func (r *tagReader) writeEarlyAudio() error {
 	return r.setAudioConfig(aac.InferAudioConfig(r.earlyAudio.samples))
 }
 
-func (r *tagReader) writeRawAudio(rawFrame []byte, pts int64) (err error) {
-	if r.buffer, err = r.audioConfig.AppendFrame(r.buffer[:0], rawFrame); err != nil {
-		return err
+// writeRawAudio passes on each frame of payload. FLV allows only one, but FFmpeg accepts more.
+func (r *tagReader) writeRawAudio(payload []byte, pts int64) (err error) {
+	for sampleCount := 0; len(payload) > 0; sampleCount += aac.BlockSize {
+		var block []byte
+		block, payload = r.blockCutter.CutBlock(payload, r.audioConfig)
+		if r.buffer, err = r.audioConfig.AppendFrame(r.buffer[:0], block); err != nil {
+			return err
+		}
+		if err := r.writeAudio(pts + (aac.ADTSHeader{Config: r.audioConfig}).ConvertSamples(sampleCount)); err != nil {
+			return err
+		}
 	}
-	return r.writeAudio(pts)
+	return nil
 }
 
 // writeAudio passes on the ADTS frame in the buffer.

@@ -67,7 +67,8 @@ type tagReader struct {
 	audioOnlyError error        // Set by metadata that describes no video.
 
 	audioConfig     aac.AudioConfig // Zero until a sequence header, an ADTS header or earlyAudio gives it.
-	earlyAudio      earlySamples    // Before audioConfig.
+	blockCutter     aac.BlockCutter
+	earlyAudio      earlySamples // Before audioConfig.
 	audioTrackCount int
 	audioTicks      int64 // The duration of the frames while audioOnlyError may be true.
 }
