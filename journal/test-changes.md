@@ -531,3 +531,14 @@ No scenario file, existing rule or CI step changed. Nobody else has read its rep
 
 `TestFailedInstanceReleasesItsDatabase` failed 1 of 4 runs of its package on three busy cores. Its file size limit had failed a write to the database in memory before one to the log, and etcd then never frees that database.
 No disk fault can do that, so the test now fails only the log's descriptor, twice and under the same workload, and also checks the cause. `TestSelectRecoverySource` changed with [a fix](bugs/failed-start-discards-newest-log.md).
+
+## Sound and MP4 files
+
+Former expected failures, changed by their fixes' author. No second reader has seen them.
+
+| Test | Change |
+| --- | --- |
+| `TestAudioChangeInsideAGOPLosesNoSound` | It counted frames of invalid AAC by their size, which a conversion cannot keep. It now decodes real sound, in three formats, and compares every sample. |
+| `TestJoinedRawAACFramesAreSeparated` | It also compares each frame's bytes and PTS. |
+| `TestFileDecodesStrictlyAfterLostTransportPackets` | Its input now passes ingest's demuxer or repair, which mark the damage. It has random losses of 7 packets and eight encoder settings, and also checks the order, the count and the pictures after the losses. |
+| `TestSeekIntoLostTimeShowsAPictureOfTheSource` | It requires the last picture before the loss, instead of any. |

@@ -7,8 +7,8 @@ By reading, evidence that is too large for memory had truncated slices if it beg
 
 **Cause.** The generated IDR picture and the pictures before the recovery were presented. Only the file's start got such a picture. The writer of large files took a frame with rewritten headers for a generated one, and its test began at a frame without an SPS, for which nothing is rewritten.
 
-**Fix.** The edit list hides those pictures, and the first correct one fills their time, so the sound and the duration stay whole. A recovery point after a gap in `frame_num` gets an IDR picture too, whose pictures last one tick each. The writer of large files joins the rewritten headers with the rest of their slices.
+**Fix.** The edit list hides those pictures, and the first correct one fills their time, so the sound and the duration stay whole. A recovery point after a gap in `frame_num` gets [generated references](mp4-after-lost-frames.md) too. The writer of large files joins the rewritten headers with the rest of their slices.
 
-**Cost.** With intra refresh, the file starts with a still picture for one refresh period. After a seek into the lost time, Chromium can show a gray picture until it plays. A picture that was damaged before ingest can still stop Chromium.
+**Cost.** With intra refresh, the file starts with a still picture for one refresh period.
 
 **Test.** `TestFileThatStartsAtARecoveryPointShowsOnlyCorrectPictures`, `TestDecodingRestartsAfterALoss`, `TestWriteGivesTheFileOfJoin`.

@@ -19,6 +19,8 @@ const (
 	maxPPSID          = 255
 	maxReferenceCount = 16
 	maxReferenceAge   = 64
+	// resetOperation is the memory_management_control_operation that has the effects of an IDR picture.
+	resetOperation = 5
 )
 
 // PrependIDR makes frames that start at a recovery point a stream that starts with an IDR picture, as browsers
@@ -26,6 +28,11 @@ const (
 // have the PTS just before all frames. It replaces each frame's Data up to the next IDR picture with a copy whose
 // frame_num and order count continue theirs. A picture that was correct after a start at the recovery point still is.
 func PrependIDR(frames []media.Sample) (prefix []media.Sample, err error) {
+	return buildPrefix(frames, nil)
+}
+
+// buildPrefix is PrependIDR. With a point, a copy of an earlier picture takes the place of the IDR picture.
+func buildPrefix(frames []media.Sample, point *resumePoint) (prefix []media.Sample, err error) {
 	var parser PictureParser
 	first := parser.Parse(frames[0].Data)
 	if _, err := parser.Parameters.GetFormat(); err != nil {
@@ -51,6 +58,9 @@ func PrependIDR(frames []media.Sample) (prefix []media.Sample, err error) {
 	if count > maxReferenceAge {
 		return nil, fmt.Errorf("H.264 picture refers to a frame %d reference frames back; the limit is %d", count, maxReferenceAge)
 	}
+	if point != nil {
+		count++ // Decoders disagree about the order count of the first picture, so it must be no reference of frames.
+	}
 	startPTS := slices.MinFunc(frames, media.ComparePTS).PTS - int64(count)
 	for index := range count {
 		data := []byte("\x00\x00\x00\x01\x09\xf0")
@@ -58,7 +68,13 @@ func PrependIDR(frames []media.Sample) (prefix []media.Sample, err error) {
 			// Players that keep one PPS for the decoder's configuration take the last, and others the first.
 			data = append(appendUnit(append(data, parameterSets...), buildPPS(ppsID, sps)), parameterSets[4+len(parser.Parameters.active.unit):]...)
 		}
-		prefix = append(prefix, media.Sample{PTS: startPTS + int64(index), IsKeyframe: index == 0, Data: appendUnit(data, buildGraySlice(index, ppsID, sps, slices.Contains(held, index-1-count)))})
+		var slice []byte
+		if index == 0 && point != nil {
+			slice = buildSkipSlice(sps, ppsID, point.next, point.distance)
+		} else {
+			slice = buildGraySlice(index, ppsID, sps, slices.Contains(held, index-1-count))
+		}
+		prefix = append(prefix, media.Sample{PTS: startPTS + int64(index), IsKeyframe: index == 0 && point == nil, Data: appendUnit(data, slice)})
 	}
 	shiftSliceHeaders(frames, sps, count-firstID.frameNumber, 2*count+int(leadingDistance)-firstID.lsb)
 	return prefix, nil

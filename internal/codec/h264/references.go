@@ -14,6 +14,7 @@ type referenceUse struct {
 	number      int
 	isReference bool
 	isAdaptive  bool  // It removes the frames in removed, instead of the oldest one.
+	isReset     bool  // It removes all frames, and frame_num restarts.
 	named       []int // By ref_pic_list_modification.
 	removed     []int
 }
@@ -159,6 +160,8 @@ func (u *referenceUse) readSlice(unit []byte, sps *h264syntax.SPS, parameters *P
 			reader.skipGolomb(operation / 3)
 		case 2, 4, 6:
 			reader.skipGolomb(1)
+		case resetOperation:
+			u.isReset = true
 		default:
 			isMarking = false
 		}

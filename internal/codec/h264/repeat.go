@@ -34,9 +34,13 @@ func RepeatPicture(parameterSets, lastUnit []byte, last, shown Picture) ([]byte,
 }
 
 // buildSkipSlice follows ITU-T H.264, 7.3.3 and 7.3.4. It copies the reference frame whose frame_num is lower by distance.
+// If picture is a reference, it replaces all others.
 func buildSkipSlice(sps *h264syntax.SPS, ppsID int, picture Picture, distance int) []byte {
 	const subtractPictureNumber, endOfModifications = 0, 3
 	writer := newBitWriter(byte(h264syntax.NALUTypeNonIDR))
+	if picture.isReference {
+		writer = newBitWriter(headerReference)
+	}
 	macroblockCount := writer.writeSliceStart(sps, sliceTypeP, ppsID, picture.frameNumber)
 	writer.writeOrderCount(sps, picture.lsb)
 	if distance == 1 {
@@ -44,6 +48,10 @@ func buildSkipSlice(sps *h264syntax.SPS, ppsID int, picture Picture, distance in
 	} else {
 		writer.writeBits(0b01, 2)
 		writer.writeGolomb(subtractPictureNumber, distance-1, endOfModifications)
+	}
+	if picture.isReference {
+		writer.writeBits(1, 1) // adaptive_ref_pic_marking_mode_flag
+		writer.writeGolomb(resetOperation, 0)
 	}
 	writer.writeGolomb(0, macroblockCount) // slice_qp_delta, mb_skip_run
 	return writer.finish()

@@ -3,8 +3,6 @@ package mp4
 import (
 	"errors"
 	"math"
-	"slices"
-	"sort"
 
 	"github.com/Eyevinn/mp4ff/avc"
 	boxes "github.com/Eyevinn/mp4ff/mp4"
@@ -19,6 +17,9 @@ const maxDescriptionCount = 1000
 func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayload payloadFunc) (*track, error) {
 	frameTicks := max(1, h264.EstimateFrameTicks(frames))
 	frames, sourceIndexes := restartDecoding(frames, frameTicks)
+	if len(frames) == 0 {
+		return nil, errors.New("segments have only damaged video frames")
+	}
 	for index := len(frames) - 1; index >= 0; index-- {
 		if frames[index].DTS = min(frames[index].DTS, frames[index].PTS); index+1 < len(frames) {
 			frames[index].DTS = min(frames[index].DTS, frames[index+1].DTS-1)
@@ -56,64 +57,6 @@ func buildVideoTrack(frames []media.Sample, startPTS, endPTS int64, describePayl
 		return nil, errors.New("segments have no valid H.264 parameter sets")
 	}
 	return result, nil
-}
-
-// restartDecoding gives browsers the IDR picture that they need at the start and after a loss. sourceIndexes has the
-// index in frames of each result, or -1 for a generated one.
-func restartDecoding(frames []media.Sample, frameTicks int64) (result []media.Sample, sourceIndexes []int) {
-	nextIndex := 0
-	for _, run := range h264.SplitAtLosses(frames) {
-		count := len(run)
-		if !run[0].IsKeyframe {
-			run = hideRecovery(run, frameTicks)
-		}
-		result, sourceIndexes = append(result, run...), append(sourceIndexes, slices.Repeat([]int{-1}, len(run)-count)...)
-		for range count {
-			sourceIndexes, nextIndex = append(sourceIndexes, nextIndex), nextIndex+1
-		}
-		frameTicks = 1 // The edit list hides only the start. A picture of one tick is too short to be displayed.
-	}
-	return result, sourceIndexes
-}
-
-// hideRecovery prepends an IDR picture to frames. That and the pictures that lack a reference move before the
-// first PTS, frameTicks apart. The first correct picture fills their time.
-func hideRecovery(frames []media.Sample, frameTicks int64) []media.Sample {
-	startPTS := slices.MinFunc(frames, media.ComparePTS).PTS
-	var parser h264.PictureParser
-	var pictures []h264.Picture
-	for _, frame := range frames {
-		if frame.IsKeyframe {
-			break
-		}
-		pictures = append(pictures, parser.Parse(frame.Data))
-	}
-	correctPTS := startPTS
-	if index := sort.Search(len(pictures), func(index int) bool { return h264.IsRecovered(pictures[:index+1]) }); pictures[0].IsRecoveryPoint && index < len(frames) {
-		correctPTS = frames[index].PTS
-	}
-	if prefix, err := h264.PrependIDR(frames); err == nil {
-		for index := range prefix {
-			prefix[index].DTS = frames[0].DTS
-		}
-		frames = slices.Concat(prefix, frames)
-	}
-	var moved []int
-	for index, frame := range frames {
-		if frame.PTS <= correctPTS {
-			moved = append(moved, index)
-		}
-	}
-	lastIndex := moved[len(moved)-1]
-	slices.SortStableFunc(moved, func(a, b int) int { return media.ComparePTS(frames[a], frames[b]) })
-	for rank, index := range moved {
-		frames[index].PTS = startPTS - int64(len(moved)-1-rank)*frameTicks
-	}
-	for index, nextDTS := lastIndex, int64(math.MaxInt64); index >= 0; index-- {
-		nextDTS = min(frames[index].DTS, frames[index].PTS, nextDTS-frameTicks)
-		frames[index].DTS = nextDTS
-	}
-	return frames
 }
 
 // addVideoDescription describes the active parameter sets. The first description gives the track its display size.

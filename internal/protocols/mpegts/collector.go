@@ -14,6 +14,8 @@ import (
 type frameCollector struct {
 	// keepsOnlyHeaders keeps only the start of the first video frame, and the header of each audio frame.
 	keepsOnlyHeaders bool
+	// isUpload is set for a segment that is not stored yet; see Demuxer.ignoresLosses.
+	isUpload bool
 
 	demuxer   *Demuxer
 	parser    h264.PictureParser
@@ -32,6 +34,7 @@ var errNoVideoFrame = errors.New("segment has no video frame")
 
 func (c *frameCollector) collect(data []byte) error {
 	c.demuxer = NewDemuxer(c)
+	c.demuxer.ignoresLosses = !c.isUpload
 	if _, err := c.demuxer.Write(data); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ var (
 
 // Demuxer turns a transport stream into frames, whose timestamps keep their 33-bit values. It reads
 // the first program's first H.264 and first AAC track. It tolerates lost packets and stray bytes, as
-// decoders do. A field picture is a frame of its own here; PictureParser finds the pairs.
+// decoders do, and marks the video frames that they damage (h264.MarkDamaged). A field picture is a frame of its own here; PictureParser finds the pairs.
 type Demuxer struct {
 	writer media.SampleWriter
 	layout Layout
@@ -31,6 +31,8 @@ type Demuxer struct {
 	audio    audioReader
 	counters struct{ pat, pmt, video, audio packetCounter }
 	hasPCR   bool
+	// ignoresLosses leaves each video frame as it arrived. What servers derive from a stored segment must not depend on their release.
+	ignoresLosses bool
 	// isVideoStuffed is set if the latest video packet has stuffing, with which muxers end a PES packet.
 	isVideoStuffed bool
 	// audioTicksSinceVideo is the audio that has followed the latest video packet.
@@ -128,6 +130,7 @@ func hasStuffing(adaptation []byte) bool {
 
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 	const errorFlag, startFlag, adaptationFlag, payloadFlag = 0x80, 0x40, 0x20, 0x10
+	const discontinuityFlag = 0x80 // In the adaptation field.
 	if d.layout.Video.Number == 0 && d.offset > maxSizeBeforePMT {
 		return fmt.Errorf("the first %d bytes of MPEG-TS data hold no PAT and PMT", maxSizeBeforePMT)
 	}
@@ -148,6 +151,9 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 		}
 	case d.layout.Video.Number:
 		if d.counters.video.acceptPacket(&d.layout.Video, counter, payload) {
+			if isSplice := len(adaptation) > 0 && adaptation[0]&discontinuityFlag != 0; d.counters.video.followsLoss && !isSplice && !d.ignoresLosses {
+				d.video.recordLoss(d.isVideoStuffed)
+			}
 			d.isVideoStuffed, d.audioTicksSinceVideo = hasStuffing(adaptation), 0
 			err := d.video.readPayload(payload, isStart)
 			if isStart && !d.hasPCR {

@@ -25,11 +25,11 @@ const (
 var ErrIrregular = errors.New("segment is irregular")
 
 // InspectUpload is Inspect for a segment that players are to get unchanged. It returns ErrIrregular for
-// stray bytes, PES packets that do not hold one frame each, timestamps that contradict the frames'
+// stray bytes, damaged frames, PES packets that do not hold one frame each, timestamps that contradict the frames'
 // order, and audio that has gaps or changes its configuration. AudioTrackCount and HasTrackGap are set then too.
 // LeadingGap is also set with any error about the frames.
 func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error) {
-	collector := frameCollector{keepsOnlyHeaders: true}
+	collector := frameCollector{keepsOnlyHeaders: true, isUpload: true}
 	if err := collector.collect(data); err != nil {
 		return Inspection{}, err
 	}
@@ -50,7 +50,7 @@ func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error)
 // channel's previous segment, or zero; a segment without audio gets silence in it. listedGap is its
 // LeadingGap if the previous segment's duration includes that, and otherwise zero.
 func Repair(data []byte, previousAudio aac.AudioConfig, listedGap LeadingGap, exactDuration time.Duration) ([]byte, error) {
-	collector := frameCollector{storage: make([]byte, 0, len(data))}
+	collector := frameCollector{storage: make([]byte, 0, len(data)), isUpload: true}
 	if err := collector.collect(data); err != nil {
 		return nil, err
 	}
@@ -92,7 +92,8 @@ func (c *frameCollector) repair(previousAudio aac.AudioConfig, exactDuration tim
 		return false, err
 	}
 	hasNewAudio, err := c.repairAudio(previousAudio, exactDuration)
-	return hasNewVideo || hasNewAudio || c.hasIrregularPTS || c.demuxer.hasJunk || c.demuxer.video.isUnaligned || c.demuxer.video.endsWithSEI, err
+	video := &c.demuxer.video
+	return hasNewVideo || hasNewAudio || c.hasIrregularPTS || c.demuxer.hasJunk || video.isUnaligned || video.endsWithSEI || video.hasLosses, err
 }
 
 func (c *frameCollector) repairVideo() (hasChanged bool, err error) {

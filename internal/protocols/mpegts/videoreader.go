@@ -33,6 +33,9 @@ type videoReader struct {
 	nextOffset int
 	// delimiterOffset is positive if the access unit's delimiter follows units that trailed the previous frame.
 	delimiterOffset int
+	losses          []packetLoss // Those in data, in order.
+	// hasLosses is set once a frame has been changed for one.
+	hasLosses bool
 
 	clock videoClock
 	// isUnaligned is set once a PES packet has started inside an access unit.
@@ -46,6 +49,34 @@ type videoReader struct {
 type packetStart struct {
 	pesHeader
 	offset int // In videoReader.data; negative if the packet started in an earlier access unit.
+}
+
+// packetLoss is a position in videoReader.data at which transport packets are missing.
+type packetLoss struct {
+	offset int
+	// followsPES is set if a PES packet has ended there, so that the loss begins with a later one.
+	followsPES bool
+}
+
+// recordLoss precedes the first packet after a loss. isStuffed says whether the last one before it had stuffing.
+func (r *videoReader) recordLoss(isStuffed bool) {
+	if count := len(r.losses); len(r.data) > 0 && (count == 0 || r.losses[count-1].offset < len(r.data)) {
+		r.losses = append(r.losses, packetLoss{len(r.data), r.pes.isComplete() || isStuffed && !r.pes.hasLength})
+	}
+}
+
+// applyLoss returns the first size bytes without the remains of a later frame, or marked as damaged.
+func (r *videoReader) applyLoss(size int) []byte {
+	if len(r.losses) == 0 || r.losses[0].offset > size {
+		return r.data[:size]
+	}
+	loss := r.losses[0]
+	if loss.followsPES && (loss.offset == size || !r.isUnaligned && h264.HasSlice(r.data[:loss.offset])) {
+		r.hasLosses = r.hasLosses || loss.offset < size
+		return r.data[:loss.offset]
+	}
+	r.hasLosses = true
+	return h264.MarkDamaged(r.data[:size])
 }
 
 func (r *videoReader) readPayload(payload []byte, isStart bool) error {
@@ -126,7 +157,7 @@ func (r *videoReader) findPacketAt(offset int) int {
 
 // emitFrame emits the first size bytes. It drops a frame that precedes the track's first timestamps.
 func (r *videoReader) emitFrame(size int) (err error) {
-	frame := media.Sample{Data: r.data[:size], IsKeyframe: h264.IsKeyframe(r.data[:size])}
+	frame := media.Sample{Data: r.applyLoss(size), IsKeyframe: h264.IsKeyframe(r.data[:size])}
 	// At offset 1, the zero byte before the start code was the previous packet's padding.
 	index := slices.IndexFunc(r.packets, func(packet packetStart) bool { return packet.hasTimestamps && packet.offset <= 1 })
 	// A PES packet that starts at the delimiter has the frame's timestamps, whichever packet held the earlier units.
@@ -150,6 +181,10 @@ func (r *videoReader) emitFrame(size int) (err error) {
 
 func (r *videoReader) discard(size int) {
 	r.data, r.scannedSize = r.data[:copy(r.data, r.data[size:])], max(0, r.scannedSize-size)
+	for index := range r.losses {
+		r.losses[index].offset -= size
+	}
+	r.losses = slices.DeleteFunc(r.losses, func(loss packetLoss) bool { return loss.offset <= 0 })
 	endedCount := 0
 	for index := range r.packets {
 		if r.packets[index].offset -= size; r.packets[index].offset <= 0 {
