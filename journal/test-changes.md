@@ -539,6 +539,7 @@ Former expected failures, changed by their fixes' author. No second reader has s
 | Test | Change |
 | --- | --- |
 | `TestAudioChangeInsideAGOPLosesNoSound` | It counted frames of invalid AAC by their size, which a conversion cannot keep. It now decodes real sound, in three formats, and compares every sample. |
+| `TestSoundAndPictureStayTogether/channels_change_in_a_GOP` | It required the loss of one beep, and now requires all. |
 | `TestJoinedRawAACFramesAreSeparated` | It also compares each frame's bytes and PTS. |
 | `TestFileDecodesStrictlyAfterLostTransportPackets` | Its input now passes ingest's demuxer or repair, which mark the damage. It has random losses of 7 packets and eight encoder settings, and also checks the order, the count and the pictures after the losses. |
 | `TestSeekIntoLostTimeShowsAPictureOfTheSource` | It requires the last picture before the loss, instead of any. |

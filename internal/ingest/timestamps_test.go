@@ -125,7 +125,7 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 		"5.1 audio stops for good":       {options: "-ac 6", faults: []fault{dropAudio(3, 99)}, lostBeepCount: 9, warning: "silence", upload: 201},
 		"stereo audio starts late":       {options: "-ac 2", faults: []fault{dropAudio(-1, 5)}, lostBeepCount: 5, warning: "silence", upload: 201},
 		"sample rate changes":            {faults: []fault{replaceAudio(t, 6.1, "-ar 44100")}, discontinuityCount: 1},
-		"channels change in a GOP":       {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, lostBeepCount: 1, discontinuityCount: 1, upload: 201},
+		"channels change in a GOP":       {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, discontinuityCount: 1, upload: 201},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
