@@ -15,7 +15,9 @@
 
   Blur without a quantizer limit still lost frames at random (9 or 144 levels, for nearly equal radii). Blur adds about 6 levels, so a verifier allows 5 more where its own encode lacks bitrate. Verifiers of 0.3.1 do not.
 - **Very low bitrates.** At 50 kbit/s the moving fractal needed 3.6 times its bitrate, which had counted as noise, and 1.29 times with blur of any radius. Blur is now tried up to five times, and then again with quantizer 64: 9 levels off, at 57 kbit/s.
-- **Remains.** That result depends on the source. The same fractal, encoded by x264 with 1 or 3 threads instead of 8, still loses a frame (68 and 74 levels). It showed as a test failure on two cores. `TestFlashesOfASimilarSourceAreShownAtAVeryLowBitrate` is expected to fail.
+- **Similar sources.** The same fractal, encoded by x264 with 1 or 3 threads instead of 8, needed 1.32 times its bitrate in that pass, and then lost a frame without the limit (68 and 74 levels). Two more passes have twice the blur, with quantizers 64 and 65: 10 levels off, at 1.15 times the bitrate.
+  Four times the blur was no smaller (1.23), and scaling down and up no better than blur.
+  At 30 and 40 kbit/s, the pass without a limit lost frames (about 50 levels at 40) and still needed 1.8 times the bitrate. It is now followed by the coarsest blurred pass, and the smallest result is kept: under 20 levels off, and smaller. **Cost:** up to two more encodes for such outputs, and one for noise that exceeds its bitrate by 20%, which may now be blurred.
 - **Tried.** A limit for every source. Each one that helps flashes lets noise break the ladder's cap. At 480x270 and 134 kbit/s:
 
   | Highest quantizer | Worst frame of flashes, in levels of 255 | Noise from a source of 1.1 Mbit/s, in kbit/s |
@@ -26,4 +28,4 @@
   | 51 | 9 | 1,430 |
 
   Weighted prediction, scene cuts, a longer lookahead and no `mbtree` did not help. `b-adapt=1` for every output below 184 kbit/s made a frame of a tiny one worse, and those lose no flashes anyway.
-- **Test.** `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestCheckOfLostFlashesIsInconclusive`, `TestFlashesOfADetailedPictureAreShown`, `TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes`, and `TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate`.
+- **Test.** `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestCheckOfLostFlashesIsInconclusive`, `TestFlashesOfADetailedPictureAreShown`, `TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes`, `TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate`, `TestFlashesOfASimilarSourceAreShownAtAVeryLowBitrate` and `TestFlashesThatExceedTheBitrateInEveryPassAreShown`.

@@ -33,9 +33,10 @@ type pass int
 const (
 	// passFirst shows every frame, and may exceed a low bitrate for that.
 	passFirst pass = iota
-	// passBlurred, passCoarse and passUnlimited repeat an output that passFirst took above its bitrate; see fitBitrate.
+	// passBlurred to passUnlimited repeat an output that passFirst took above its bitrate; see fitBitrate.
 	passBlurred
-	passCoarse // As passBlurred, with the next higher quantizer limit.
+	passCoarse   // As passBlurred, with the next higher quantizer limit.
+	passCoarsest // As passCoarse, with the next higher limit again.
 	passUnlimited
 	// passReference is the worst rate control that a right worker may have, for a verifier's own encode:
 	// x264 gets referenceRateShare of each output's bitrate, and no quantizer limit, which other codecs lack too.

@@ -9,7 +9,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // buildFlashRequest takes a pattern that output options may follow. x264's pictures depend on its thread count, whose
@@ -23,12 +22,17 @@ func buildFlashRequest(t *testing.T, pattern string, bitrate int) encoder.Reques
 }
 
 func requireFlashes(t *testing.T, pattern string, bitrate int) {
+	require.Less(t, measureFlashes(t, pattern, bitrate), 3.0*maxDifference, "a frame of the flashes is lost")
+}
+
+// measureFlashes returns the largest difference between a frame of the output and the source's.
+func measureFlashes(t *testing.T, pattern string, bitrate int) float64 {
 	request := buildFlashRequest(t, pattern, bitrate)
 	source, err := openSource(request.Describe(0), nil, request.Source)
 	require.NoError(t, err)
 	differences, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source, 0, nil)
 	require.NoError(t, err)
-	require.Less(t, findLargestDifference(differences), 3.0*maxDifference, "a frame of the flashes is lost")
+	return findLargestDifference(differences)
 }
 
 func requireBitrate(t *testing.T, pattern string, bitrate int) {
@@ -80,10 +84,20 @@ func TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate(t *testing.T) {
 }
 
 func TestFlashesOfASimilarSourceAreShownAtAVeryLowBitrate(t *testing.T) {
+	for _, threadCount := range []string{"1", "3"} {
+		t.Run(threadCount, func(t *testing.T) {
+			t.Parallel()
+			pattern := "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)' -threads " + threadCount
+			requireFlashes(t, pattern, 50_000)
+			requireBitrate(t, pattern, 50_000)
+		})
+	}
+}
+
+// No pass keeps this bitrate. The one without a quantizer limit is the largest, and 50 levels off.
+func TestFlashesThatExceedTheBitrateInEveryPassAreShown(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a frame of the flashes is lost", func(t *testing.T) {
-		requireFlashes(t, "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)' -threads 1", 50_000)
-	})
+	require.Less(t, measureFlashes(t, "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)' -threads 1", 30_000), 5.0*maxDifference)
 }
 
 func TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes(t *testing.T) {

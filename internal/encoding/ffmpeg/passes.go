@@ -25,7 +25,20 @@ const (
 	maxUnblurredRun = 4
 )
 
-// fitBitrate returns video, which is an output's first pass, or the first later one that keeps the bitrate.
+// repetition is a later pass. blurFactor multiplies the radius of the blur.
+type repetition struct {
+	pass       pass
+	blurFactor int
+}
+
+var (
+	// flashRepetitions is in the order of falling quality.
+	flashRepetitions = []repetition{{passBlurred, 1}, {passCoarse, 1}, {passCoarse, 2}, {passCoarsest, 2}, {passUnlimited, 0}}
+	// Pictures that exceed the bitrate even without a limit were not noise.
+	noiseRepetitions = []repetition{{passUnlimited, 0}, {passCoarsest, 2}}
+)
+
+// fitBitrate returns video, which is an output's first pass, or the first later one that keeps the bitrate, or else the smallest.
 func (e *Encoder) fitBitrate(ctx context.Context, request encoder.Request, source *track, plan outputPlan, video []media.Sample) ([]media.Sample, error) {
 	frames := request.Info.FindFrames(request.Slice)
 	getRateShare := func() float64 {
@@ -38,23 +51,23 @@ func (e *Encoder) fitBitrate(ctx context.Context, request encoder.Request, sourc
 	if len(runs) == 0 {
 		return video, nil
 	}
-	var passes []*Encoder
-	for _, next := range []pass{passBlurred, passCoarse, passUnlimited} {
-		repeated := *e
-		if repeated.pass = next; next != passUnlimited {
-			repeated.options.Filter = strings.TrimSuffix(buildBlurFilter(plan.Output, runs)+","+e.options.Filter, ",")
-		}
-		if next == passUnlimited || getRateShare() <= noiseRateShare {
-			passes = append(passes, &repeated)
-		}
+	repetitions := flashRepetitions
+	if getRateShare() > noiseRateShare {
+		repetitions = noiseRepetitions
 	}
 	request.Outputs, request.ReportProgress, request.WriteThumbnail = []media.Output{plan.Output}, func(float64) {}, nil
-	for ; len(passes) > 0 && getRateShare() > keptRateShare; passes = passes[1:] {
-		videos, err := passes[0].encodeVideos(ctx, request, source, frames)
+	for ; len(repetitions) > 0 && getRateShare() > keptRateShare; repetitions = repetitions[1:] {
+		repeated, next := *e, repetitions[0]
+		if repeated.pass = next.pass; next.blurFactor > 0 {
+			repeated.options.Filter = strings.TrimSuffix(buildBlurFilter(plan.Output, runs, next.blurFactor)+","+e.options.Filter, ",")
+		}
+		videos, err := repeated.encodeVideos(ctx, request, source, frames)
 		if err != nil {
 			return nil, err
 		}
-		video = videos[0]
+		if sumSizes(videos[0]) < sumSizes(video) {
+			video = videos[0]
+		}
 	}
 	return video, nil
 }
@@ -77,10 +90,10 @@ func findCoarseRuns(video []media.Sample) (runs []media.FrameRange) {
 	return runs
 }
 
-func buildBlurFilter(output media.Output, runs []media.FrameRange) string {
+func buildBlurFilter(output media.Output, runs []media.FrameRange, factor int) string {
 	var terms []string
 	for _, run := range runs {
 		terms = append(terms, fmt.Sprintf("between(n,%d,%d)", run.Start, run.End-1))
 	}
-	return fmt.Sprintf("avgblur=%d:enable='%s'", max(1, max(output.Width, output.Height)/blurRadiusDivisor), strings.Join(terms, "+"))
+	return fmt.Sprintf("avgblur=%d:enable='%s'", factor*max(1, max(output.Width, output.Height)/blurRadiusDivisor), strings.Join(terms, "+"))
 }

@@ -71,8 +71,8 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 		parameters += fmt.Sprint(":qpmax=", maxQuantizer)
 	case (pass == passFirst || pass == passBlurred) && mayLoseFlashes(plan):
 		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer)
-	case pass == passCoarse:
-		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer+1)
+	case pass == passCoarse || pass == passCoarsest:
+		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer+int(pass-passBlurred))
 	}
 	switch {
 	case preset == DefaultPreset || (plan.Effort == media.EffortEconomy && preset != presets[0]):
