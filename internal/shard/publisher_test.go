@@ -12,7 +12,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestUnreportedStreamKeepsItsTurnOnlyWhileItsServerRuns(t *testing.T) {
@@ -139,21 +138,19 @@ func TestOnlyCommitsThatAreBlockedOutsideTheStoreEndTheProcess(t *testing.T) {
 }
 
 func TestNewestRenditionListsALastEntryUntilItsViewersHaveReloaded(t *testing.T) {
-	knownbug.ExpectFailure(t, "the last entry is gone", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			c := startTestCluster(t, 1, nil)
-			owner := c.getServer(c.findOwner())
-			c.save(c.newSource(1, 0))
-			require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
-			_, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, 0)
-			require.NoError(t, err)
-			next := c.newSource(1, 0)
-			next.Broadcast = "next"
-			c.save(next)
-			text, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, -1)
-			require.NoError(t, err)
-			require.NotContains(t, text, "#EXT-X-ENDLIST", "the channel is live")
-			require.Contains(t, text, "#EXT-X-MEDIA-SEQUENCE:0\n", "the last entry is gone")
-		})
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		owner := c.getServer(c.findOwner())
+		c.save(c.newSource(1, 0))
+		require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
+		_, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, 0)
+		require.NoError(t, err)
+		next := c.newSource(1, 0)
+		next.Broadcast = "next"
+		c.save(next)
+		text, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, -1)
+		require.NoError(t, err)
+		require.NotContains(t, text, "#EXT-X-ENDLIST", "the channel is live")
+		require.Contains(t, text, "#EXT-X-MEDIA-SEQUENCE:0\n", "the last entry is gone")
 	})
 }

@@ -73,7 +73,9 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		fallthrough
 	case KindTimeout:
 		c.isEnded, c.isAnnounced, c.isClosing, c.activeAt = true, false, false, commit.ConfirmedAt
-		c.endedRevision = commit.Revision
+		c.endedRevision, c.isEndDeferred = commit.Revision, c.isEndDeferred || record.Sequence == endTagDeferred
+	case KindListEnd:
+		c.isEndDeferred = false
 	}
 	c.scheduleAlignedEntries(commit.ConfirmedAt)
 	c.listingVersion, c.wakeAt = c.listingVersion+1, 0
@@ -115,7 +117,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	}
 	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
 	isSeal := c.open != nil && c.open.Object.Key == source.Object.Key
-	if c.isEnded, c.refusedIndex = false, 0; !isSeal { // A seal is no sign of the publisher.
+	if c.isEnded, c.isEndDeferred, c.refusedIndex = false, false, 0; !isSeal { // A seal is no sign of the publisher.
 		c.recordSave(commit)
 	}
 	c.advanceMediaClock(&source.Source, commit.SentAt)

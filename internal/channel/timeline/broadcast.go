@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -233,13 +234,13 @@ func (c *Channel) ProposeClose(name string) ([]Record, error) {
 		return nil, nil
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
-	return []Record{{Kind: KindClose, Channel: c.id}}, nil
+	return []Record{c.newEndRecord(KindClose, math.MinInt64)}, nil
 }
 
 // proposeLifecycle announces a playable channel and ends a silent broadcast.
 func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record {
 	if c.isEnded {
-		return records
+		return c.proposeEndListing(records, now)
 	}
 	windowEnd := c.activeAt + c.settings.GetReconnectWindow()
 	if now >= windowEnd {
@@ -255,7 +256,7 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 		if !c.isAnnounced { // It would end without events although its playlists are served.
 			return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 		}
-		return append(records, Record{Kind: KindTimeout, Channel: c.id})
+		return append(records, c.newEndRecord(KindTimeout, now))
 	}
 	if count := c.countCompleteSegments(); !c.isAnnounced && (c.isClosing || count > 0 && c.segments[count-1].Broadcast == c.broadcast.name) {
 		return append(records, Record{Kind: KindAnnounce, Channel: c.id})

@@ -64,6 +64,8 @@ type Channel struct {
 	closedBroadcasts      []uint64 // Hashes of names, oldest first.
 	endedBroadcasts       []uint64 // The newest of those that their publishers have ended.
 	isEnded               bool
+	isEndDeferred         bool // See newest.go.
+	isOnlyContinued       bool // An ended window is no longer listed under its ID.
 	isAnnounced           bool // EventStarted was emitted, and EventEnded has not followed.
 	// nextDueSequence is the first segment whose entries are not listed, even if they are committed.
 	nextDueSequence int64
@@ -183,6 +185,8 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 		wire.Int(codec, &c.activeRevision)
 		wire.Int(codec, &c.refusedIndex)
 		wire.Int(codec, &c.replacedEpoch)
+		wire.Bool(codec, &c.isEndDeferred)
+		wire.Bool(codec, &c.isOnlyContinued)
 		wire.Slice(codec, &c.endedBroadcasts, func(hash *uint64, codec *wire.Codec) { wire.Fixed(codec, hash) })
 	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.GetLadder()) {

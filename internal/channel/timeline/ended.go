@@ -26,7 +26,7 @@ func (c *Channel) FindWindow(id WindowID) *Channel {
 		return c
 	}
 	for _, ended := range c.endedWindows {
-		if ended.windowID == id {
+		if ended.windowID == id && !ended.isOnlyContinued {
 			return ended
 		}
 	}
@@ -50,7 +50,7 @@ func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 		ended := NewChannel(c.settings, c.id)
 		ended.windowID, ended.segments, ended.firstPreroll, ended.activeAt = c.windowID, slices.Clone(c.segments), c.firstPreroll, c.activeAt
 		ended.firstSequence, ended.discontinuitySequence, ended.nextDueSequence = c.firstSequence, c.discontinuitySequence, c.GetNextSequence()
-		ended.hadParts, ended.endedRevision = c.hadParts, c.endedRevision
+		ended.hadParts, ended.endedRevision, ended.isEndDeferred = c.hadParts, c.endedRevision, c.isEndDeferred
 		ended.setLadder(c.ladder)
 		c.endedWindows = append(c.endedWindows, ended)
 	}
@@ -65,14 +65,23 @@ func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 // proposeWindowDrops removes the ended windows whose time has passed. After an outage or a takeover, viewers get reloadGrace.
 func (c *Channel) proposeWindowDrops(records []Record, now time.Duration) []Record {
 	for _, ended := range c.endedWindows {
-		if c.hasReached(max(ended.activeAt+endedListingDuration, c.trimmableAt), now) {
+		dropAt := ended.activeAt + endedListingDuration
+		if ended.isOnlyContinued {
+			dropAt += minListingDuration
+		}
+		if c.hasReached(max(dropAt, c.trimmableAt), now) {
 			records = append(records, Record{Kind: KindDropWindow, Channel: c.id, Sequence: int64(ended.windowID)})
 		}
 	}
 	return records
 }
 
+// applyDropWindow removes a window that newer playlists continue in two steps, so that those keep their length.
 func (c *Channel) applyDropWindow(id WindowID) {
+	if ended := c.FindWindow(id); ended != nil && ended.isEndDeferred {
+		ended.isOnlyContinued = true
+		return
+	}
 	c.endedWindows = slices.DeleteFunc(c.endedWindows, func(ended *Channel) bool { return ended.windowID == id })
 }
 

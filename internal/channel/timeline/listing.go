@@ -21,9 +21,6 @@ type ListedEntry struct {
 // GetListingVersion returns a number that changes whenever a media playlist may have.
 func (c *Channel) GetListingVersion() uint64 { return c.listingVersion }
 
-// GetDiscontinuitySequence returns the number of discontinuities that have left the window.
-func (c *Channel) GetDiscontinuitySequence() int64 { return c.discontinuitySequence }
-
 // GetListedEntry returns the entry of a rendition, or of SourceIndex. sequence must be within its Position.
 func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {
 	s := c.findSegment(sequence)

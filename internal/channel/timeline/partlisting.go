@@ -102,14 +102,15 @@ func (c *Channel) listPieces(s *segment, rendition int) (pieces []Piece) {
 // playlist lists each as soon as it is saved, except before a short last part.
 type PartPlaylist struct {
 	*Channel
-	Rendition int // A ladder index or SourceIndex.
-	IsVariant bool
-	View      View
+	Rendition     int // A ladder index or SourceIndex.
+	IsVariant     bool
+	HasNoWindowID bool // See newest.go.
+	View          View
 }
 
 // GetPartPlaylist returns the playlist whose URL has a window's ID, or else 0. A rendition's is always a variant.
 func (c *Channel) GetPartPlaylist(rendition int, window WindowID) PartPlaylist {
-	return PartPlaylist{Channel: c, Rendition: rendition, IsVariant: rendition != SourceIndex || window != 0}
+	return PartPlaylist{Channel: c, Rendition: rendition, IsVariant: rendition != SourceIndex || window != 0, HasNoWindowID: window == 0}
 }
 
 // GetPosition returns the playlist's complete segments.
@@ -117,6 +118,8 @@ func (p PartPlaylist) GetPosition() Position {
 	position := p.Channel.GetPosition(p.Rendition, p.View)
 	if p.Rendition == SourceIndex && p.IsVariant && p.View <= ViewFilled {
 		position.NextSequence = p.findSourceVariantEnd(p.View)
+	} else if p.followsNewestWindow() {
+		position.FirstSequence, position.IsEnded = p.findEarlierPlaylist(0).firstSequence, position.IsEnded && !p.isEndDeferred
 	}
 	return position
 }

@@ -36,6 +36,7 @@ const (
 
 	KindRefuse   RecordKind = 17 // The index Sequence got ErrPrerollExpired, and may be skipped. From format version 5.
 	KindHandOver RecordKind = 18 // The publisher has ended the broadcast, and a standby will continue. From format version 5.
+	KindListEnd  RecordKind = 19 // Lists a deferred end tag; see newest.go. From format version 5.
 
 	KindRecording RecordKind = 24 // Its Payload is for package recording, and changes no playlist.
 )
@@ -113,7 +114,7 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 		r.session.codeFields(codec)
 	case KindOpenWindow:
 		codeJSON(codec, &r.ladder)
-	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindDropWindow, KindWithdraw, KindRefuse, KindHandOver:
+	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindDropWindow, KindWithdraw, KindRefuse, KindHandOver, KindListEnd:
 	default:
 		codec.Fail("record kind %d is unknown", r.Kind)
 	}

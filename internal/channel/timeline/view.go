@@ -123,8 +123,9 @@ func (p PartPlaylist) IsReady() bool {
 		return true
 	}
 	position := p.GetPosition()
+	isStarting = isStarting && position.FirstSequence == c.firstSequence
 	entryCount := position.NextSequence - position.FirstSequence
-	isHeld := isStarting || c.isHeld && position.NextSequence > c.heldSequence && p.isHeldAfterReconnect()
+	isHeld := isStarting || c.isHeld && c.heldSequence != c.firstSequence && position.NextSequence > c.heldSequence && p.isHeldAfterReconnect()
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
 	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
 	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence &&

@@ -26,19 +26,19 @@ func RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte 
 }
 
 func renderSegments(p timeline.PartPlaylist) []byte {
-	c, rendition, view, position := p.Channel, p.Rendition, p.View, p.GetPosition()
+	view, position := p.View, p.GetPosition()
 	text := append(make([]byte, 0, 192+(position.NextSequence-position.FirstSequence)*148), mediaHeader...)
 	if view <= timeline.ViewFilled {
 		// With HOLD-BACK, Media3 would adjust its speed to the dates, which lag after a reconnect.
 		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES"...)
-		if c.HadParts() { // Shaka requires the attribute in every reload once it has seen a part. The value is the default of HOLD-BACK.
+		if p.HadParts() { // Shaka requires the attribute in every reload once it has seen a part. The value is the default of HOLD-BACK.
 			text = appendDuration(append(text, ",PART-HOLD-BACK="...), 3*media.TargetDuration)
 		}
 		text = append(text, '\n')
 	}
-	text = appendSequenceTags(text, c, position)
+	text = appendSequenceTags(text, p, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
-		entry := c.GetListedEntry(sequence, rendition)
+		entry := p.GetListedEntry(sequence)
 		// Chromium continues with the entry whose date is within 1 s of its buffer's end. It would repeat a shorter last entry, and fail.
 		if view > timeline.ViewFilled {
 			entry.Date = 0
@@ -51,9 +51,9 @@ func renderSegments(p timeline.PartPlaylist) []byte {
 	return text
 }
 
-func appendSequenceTags(text []byte, c *timeline.Channel, position timeline.Position) []byte {
+func appendSequenceTags(text []byte, p timeline.PartPlaylist, position timeline.Position) []byte {
 	text = strconv.AppendInt(append(text, "#EXT-X-MEDIA-SEQUENCE:"...), position.FirstSequence, 10)
-	text = strconv.AppendInt(append(text, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...), c.GetDiscontinuitySequence(), 10)
+	text = strconv.AppendInt(append(text, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...), p.GetDiscontinuitySequence(), 10)
 	return append(text, '\n')
 }
 

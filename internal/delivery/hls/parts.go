@@ -14,9 +14,9 @@ func RenderParts(p timeline.PartPlaylist, view timeline.View) []byte {
 	position, firstPartSequence := p.GetPosition(), p.FindFirstPartSequence()
 	text := make([]byte, 0, 768+(position.NextSequence-position.FirstSequence)*168+(position.NextSequence-firstPartSequence+1)*512)
 	text = appendDuration(append(append(text, mediaHeader...), "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK="...), p.GetHoldBack())
-	text = appendSequenceTags(append(text, partInformation...), p.Channel, position)
+	text = appendSequenceTags(append(text, partInformation...), p, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
-		entry := p.GetListedEntry(sequence, p.Rendition)
+		entry := p.GetListedEntry(sequence)
 		if text = appendEntryTags(text, &entry); sequence >= firstPartSequence {
 			text = appendParts(text, p, sequence)
 		}
