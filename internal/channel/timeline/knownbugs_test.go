@@ -10,9 +10,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-// pollingPlayer models a player without parts on the lowest rendition. It starts startEntryCount entries behind the
+// pollingPlayer models a player without parts. It starts startEntryCount entries behind the
 // end, reloads once per target duration, and downloads in no time.
 type pollingPlayer struct {
+	rendition                       int
 	nextSequence                    int64
 	reloadAt, buffer, stallDuration time.Duration
 	hasStarted                      bool
@@ -20,7 +21,7 @@ type pollingPlayer struct {
 
 // play advances the player by commitInterval.
 func (p *pollingPlayer) play(o *owner) {
-	playlist := o.GetVariant(0, ViewFilled)
+	playlist := o.GetVariant(p.rendition, ViewFilled)
 	if position := playlist.GetPosition(); o.now >= p.reloadAt && position.NextSequence > 0 && (playlist.HasParts() || playlist.IsReady()) {
 		if !p.hasStarted {
 			p.hasStarted, p.nextSequence = true, max(0, position.NextSequence-startEntryCount)
@@ -37,6 +38,7 @@ func (p *pollingPlayer) play(o *owner) {
 // pollingAudience has one viewer for each commitInterval of the first joinDuration.
 type pollingAudience struct {
 	*owner
+	rendition    int
 	joinDuration time.Duration
 	players      []*pollingPlayer
 }
@@ -44,7 +46,7 @@ type pollingAudience struct {
 func (a *pollingAudience) advance(duration time.Duration) {
 	for range duration / commitInterval {
 		if a.owner.advance(commitInterval); len(a.players) < int(a.joinDuration/commitInterval) {
-			a.players = append(a.players, &pollingPlayer{})
+			a.players = append(a.players, &pollingPlayer{rendition: a.rendition})
 		}
 		for _, p := range a.players {
 			p.play(a.owner)
@@ -59,12 +61,12 @@ func (a *pollingAudience) findLongestStall() (longest time.Duration) {
 	return longest
 }
 
-// measureStallAtGaps returns the longest stall in a real-time broadcast in which every fifth result misses its deadline.
-func measureStallAtGaps(t *testing.T, segmentDuration time.Duration) time.Duration {
-	a := &pollingAudience{owner: newOwner(t), joinDuration: 20 * time.Second}
+// measureStallAtGaps returns the longest stall in a real-time broadcast in which one of period results misses its deadline.
+func measureStallAtGaps(t *testing.T, rendition int, segmentDuration time.Duration, period int64) time.Duration {
+	a := &pollingAudience{owner: newOwner(t), rendition: rendition, joinDuration: 20 * time.Second}
 	a.settings.Timing = NewDefaultTiming()
 	for index := range int64(30) {
-		if a.saveSegment(segmentDuration, 1_000_000, 1); index%5 != 4 {
+		if a.saveSegment(segmentDuration, 1_000_000, 1); index%period != period-1 {
 			require.NoError(t, a.deliver(index, 0))
 		}
 		a.advance(segmentDuration)
@@ -74,11 +76,14 @@ func measureStallAtGaps(t *testing.T, segmentDuration time.Duration) time.Durati
 
 // See journal/bugs/players-without-parts-stall.md.
 func TestShortSegmentsStallNoViewerAtAGap(t *testing.T) {
-	knownbug.ExpectFailure(t, "viewer of short segments stalls", func(t *testing.T) {
-		require.Zero(t, measureStallAtGaps(t, media.TargetDuration))
-		stall := measureStallAtGaps(t, 2300*time.Millisecond)
-		require.Zero(t, stall, "viewer of short segments stalls for %v", stall)
-	})
+	for _, milliseconds := range []time.Duration{2250, 2300, 2400, 2500, 2750, 3000, 3500, 3900, 4000} {
+		for _, period := range []int64{1, 2, 5} {
+			for _, rendition := range []int{SourceIndex, 0} {
+				require.Zero(t, measureStallAtGaps(t, rendition, milliseconds*time.Millisecond, period),
+					"stall with segments of %d ms in rendition %d, and a gap in every %d", milliseconds, rendition, period)
+			}
+		}
+	}
 }
 
 // measureStallAfterJoin returns the longest stall of the viewers who join a low-latency broadcast during segment joinIndex.

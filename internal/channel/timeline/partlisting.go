@@ -99,7 +99,7 @@ func (c *Channel) listPieces(s *segment, rendition int) (pieces []Piece) {
 
 // PartPlaylist is a media playlist that may have parts. A player stalls when it switches between variants with and
 // without them, so a variant of the multivariant playlist lists a part only once all of them have it. The source's own
-// playlist lists each as soon as it is saved, except before a short last part.
+// playlist lists each as soon as it is saved, or in ViewFilled once the next one is.
 type PartPlaylist struct {
 	*Channel
 	Rendition     int // A ladder index or SourceIndex.
@@ -139,24 +139,14 @@ func (p PartPlaylist) ListParts(sequence int64) []media.Part {
 		return nil
 	}
 	count := len(source.Parts)
-	if p.expectsShortLastPart(sequence) {
+	// Any part may turn out to precede a last one under minSinglePartDuration. In a variant, the encoders wait for the next one.
+	if p.View == ViewFilled && !p.IsVariant && sequence == p.GetNextSequence() {
 		count--
 	}
 	if p.IsVariant {
 		count = min(count, source.variants.getCount())
 	}
 	return source.Parts[:count]
-}
-
-// expectsShortLastPart reports whether the segment at sequence is open, and less than minSinglePartDuration short of its
-// predecessor's duration. Its newest part then waits for the next one, which is probably the last.
-func (c *Channel) expectsShortLastPart(sequence int64) bool {
-	previous := c.findSegment(sequence - 1)
-	if c.open == nil || sequence != c.GetNextSequence() || previous == nil {
-		return false
-	}
-	remaining := previous.Info.Duration - c.open.Info.Duration
-	return remaining > 0 && remaining < minSinglePartDuration
 }
 
 // HasParts reports whether the playlist can list parts up to its end.

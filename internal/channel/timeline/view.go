@@ -41,6 +41,8 @@ const (
 	sourceHold = 2500 * time.Millisecond
 	// sourceVariantHold replaces it in the multivariant playlist, whose players may switch to a late rendition.
 	sourceVariantHold = 7 * time.Second
+	// A GOP between these durations is a segment of its own. The deadline of each precedes the listing of the next.
+	minShortSegment, maxShortSegment = media.MaxSegmentDuration / 2, 3900 * time.Millisecond
 	// maxSourceLead is below the 5 s of media in which FFmpeg, which starts each variant near its own end, must find all of them.
 	maxSourceLead = 4750 * time.Millisecond
 )
@@ -127,10 +129,23 @@ func (p PartPlaylist) IsReady() bool {
 	entryCount := position.NextSequence - position.FirstSequence
 	isHeld := isStarting || c.isHeld && c.heldSequence != c.firstSequence && position.NextSequence > c.heldSequence && p.isHeldAfterReconnect()
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
-	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
-	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence &&
-		c.countAlignedSegments() == c.countCompleteSegments()
-	return !isHeld && hasStartBuffer && !isEntryLate
+	return !isHeld && hasStartBuffer && !p.awaitsLateEntry()
+}
+
+// awaitsLateEntry reports whether a request should wait for an entry that is due. A player that polls once per target duration
+// would get it that much later, which Chromium's buffer does not cover, nor one of startEntryCount short segments.
+// The next due segment also ends this wait.
+func (p PartPlaylist) awaitsLateEntry() bool {
+	late := p.findSegment(p.nextDueSequence - 1)
+	switch {
+	case late == nil || p.GetCompleteSequence() != late.sequence:
+		return false
+	case p.View > ViewFilled:
+		return p.countAlignedSegments() == p.countCompleteSegments()
+	case late.Info.Duration < minShortSegment || late.Info.Duration > maxShortSegment:
+		return false
+	}
+	return p.IsWithholding() || p.GetPosition().NextSequence == late.sequence
 }
 
 // isHeldAfterReconnect reports whether the channel's hold applies to the playlist.

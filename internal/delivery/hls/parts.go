@@ -50,6 +50,7 @@ func appendRenditionReports(text []byte, p timeline.PartPlaylist, view timeline.
 	}
 	for rendition := timeline.SourceIndex; rendition < len(p.GetLadder()); rendition++ {
 		other := p.GetPartPlaylist(rendition, window)
+		other.View = view
 		if position := other.GetPosition(); position.NextSequence == position.FirstSequence {
 			continue
 		}
