@@ -26,17 +26,21 @@ test('measurePlayback reports the longest step of either clock', () => {
   }
 });
 
-test('measurePlayback with countsOnlyUnderruns reports only the delays and skips at the end of the buffer', () => {
-  for (const {bufferEnd, next, expected} of [
-    {bufferEnd: 9, next: {time: 3, mediaTime: 1.125}, expected: {stallSeconds: 0, skippedSeconds: 0}},
-    {bufferEnd: 9, next: {time: 1.125, mediaTime: 3}, expected: {stallSeconds: 0, skippedSeconds: 0}},
-    {bufferEnd: 1.25, next: {time: 3, mediaTime: 1.125}, expected: {stallSeconds: 2, skippedSeconds: 0}},
-    {bufferEnd: 1.25, next: {time: 1.125, mediaTime: 3}, expected: {stallSeconds: 0, skippedSeconds: 2}},
-    {bufferEnd: undefined, next: {time: 3, mediaTime: 1.125}, expected: {stallSeconds: 2, skippedSeconds: 0}},
+test('measurePlayback omits only the steps inside the buffer that a CPU delay explains', () => {
+  const stall = {time: 3, mediaTime: 1.125}, skip = {time: 1.125, mediaTime: 3}, longDelay = [{start: -1, end: 3}];
+  for (const {bufferEnd, next, cpuDelays, expected} of [
+    {bufferEnd: 9, next: stall, cpuDelays: longDelay, expected: {stallSeconds: 0, skippedSeconds: 0}},
+    {bufferEnd: 9, next: skip, cpuDelays: longDelay, expected: {stallSeconds: 0, skippedSeconds: 0}},
+    {bufferEnd: 9, next: stall, cpuDelays: [], expected: {stallSeconds: 2, skippedSeconds: 0}},
+    {bufferEnd: 9, next: skip, cpuDelays: [], expected: {stallSeconds: 0, skippedSeconds: 2}},
+    {bufferEnd: 9, next: stall, cpuDelays: [{start: -5, end: 0.5}, {start: 2, end: 2.25}, {start: 3, end: 9}], expected: {stallSeconds: 2, skippedSeconds: 0}},
+    {bufferEnd: 1.25, next: stall, cpuDelays: longDelay, expected: {stallSeconds: 2, skippedSeconds: 0}},
+    {bufferEnd: 1.25, next: skip, cpuDelays: longDelay, expected: {stallSeconds: 0, skippedSeconds: 2}},
+    {bufferEnd: undefined, next: stall, cpuDelays: longDelay, expected: {stallSeconds: 2, skippedSeconds: 0}},
   ]) {
     const frames = [{time: 1, mediaTime: 1, bufferEnd}, next];
     const startFrames = Array.from({length: 8}, (_, index) => ({time: index / 8, mediaTime: index / 8}));
-    const {stallSeconds, skippedSeconds} = measurePlayback({frames: [...startFrames, ...frames], errors: [], endTime: next.time}, {countsOnlyUnderruns: true});
+    const {stallSeconds, skippedSeconds} = measurePlayback({frames: [...startFrames, ...frames], errors: [], endTime: next.time}, cpuDelays);
     assert.deepEqual({stallSeconds, skippedSeconds}, expected);
   }
 });

@@ -1,6 +1,5 @@
 // Real players watch a real cluster through faults. CASES (a regular expression) and PLAYERS (a
 // comma-separated list) select a part of the matrix; PARALLEL_CASES sets how many run at once.
-// STALLS=underruns is for a busy machine: a browser's late frames then count only if its buffer had run out.
 import assert from 'node:assert/strict';
 import {availableParallelism} from 'node:os';
 import test from 'node:test';
@@ -196,8 +195,8 @@ function listFailures(result, isSourceOffered, {expectedHeights = [], absenceSec
   return Object.keys(checks).filter((failure) => checks[failure]).map((failure) => `${result.name} ${failure}`);
 }
 
-function formatResult({name, playedSeconds, stallSeconds, laterStallSeconds, skippedSeconds, rewoundSeconds, heights, errors}) {
-  const times = Object.entries({played: playedSeconds, stalled: stallSeconds, later: laterStallSeconds, skipped: skippedSeconds, rewound: rewoundSeconds});
+function formatResult({name, playedSeconds, stallSeconds, laterStallSeconds, skippedSeconds, rewoundSeconds, starvedSeconds, heights, errors}) {
+  const times = Object.entries({played: playedSeconds, stalled: stallSeconds, later: laterStallSeconds, skipped: skippedSeconds, rewound: rewoundSeconds, starved: starvedSeconds});
   return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
 }
 
@@ -259,6 +258,7 @@ const matrix = [
   ['owner-killed', 60, fastWorkers, {usesEdge: true, expectedFailure: /^video\.js-auto/, ...lowLatency}],
   ['waiting', 60, fastWorkers, {joinsEarly: true, expectedFailure: /^(video\.js|ffmpeg|mpv|hlsdemux|native-capped|shaka-capped)/, ...lowLatency}],
   ['reconnect', 60, fastWorkers, {expectedFailure: /^video\.js-auto|^shaka-\w+ is not at its original quality/, ...lowLatency}],
+  ['long-reconnect', 60, fastWorkers, {expectedFailure: /^video\.js-auto/, ...lowLatency}],
 ];
 
 const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 12));

@@ -1,9 +1,10 @@
 // All players, each as two viewers.
 import {writeFileSync} from 'node:fs';
 import {join} from 'node:path';
+import {fileURLToPath} from 'node:url';
 import {launchChromium, startBrowserPlayer} from './browser.js';
 import {measurePlayback} from './measure.js';
-import {waitUntil} from './processes.js';
+import {killProcess, startProcess, waitUntil} from './processes.js';
 import {startFFmpeg, startGStreamer, startMpv} from './programs.js';
 
 const programPlayers = {
@@ -15,7 +16,6 @@ const programPlayers = {
 const cappablePlayers = ['hls.js', 'shaka', 'video.js'];
 const allPlayers = [...Object.keys(programPlayers), ...cappablePlayers, 'native']; // Programs start at once, and pages one by one.
 const selectedPlayers = process.env.PLAYERS?.split(',') ?? allPlayers;
-const measureOptions = {countsOnlyUnderruns: process.env.STALLS === 'underruns'};
 
 /**
  * On loopback, a player that is left alone ("auto") ends on the source, which is never shed. So each
@@ -23,9 +23,18 @@ const measureOptions = {countsOnlyUnderruns: process.env.STALLS === 'underruns'}
  */
 export class Audience {
   viewers = [];
+  /** The periods in which a CPU was withheld or busy, in Unix time. */
+  #cpuDelays = [];
+  #probe;
 
   constructor(directory) {
     this.directory = directory;
+    this.#probe = startProcess(['python3', fileURLToPath(new URL('cpu-probe.py', import.meta.url))], join(directory, 'cpu-probe.log'), {
+      onLine: (line) => {
+        const [start, end] = line.split(' ').map(Number);
+        if (end > start) this.#cpuDelays.push({start, end});
+      },
+    });
   }
 
   async join(channelURL, rendition, group = '') {
@@ -48,8 +57,9 @@ export class Audience {
   measure() {
     return Promise.all(this.viewers.map(async ({name, mode, markedTime, readRecording}) => {
       const recording = await readRecording();
-      const later = measurePlayback({...recording, frames: recording.frames.filter(({time}) => time >= markedTime)}, measureOptions);
-      return {name, mode, ...measurePlayback(recording, measureOptions), laterStallSeconds: later.stallSeconds};
+      const cpuDelays = this.#cpuDelays.map(({start, end}) => ({start: start - recording.timeOrigin, end: end - recording.timeOrigin}));
+      const later = measurePlayback({...recording, frames: recording.frames.filter(({time}) => time >= markedTime)}, cpuDelays);
+      return {name, mode, ...measurePlayback(recording, cpuDelays), laterStallSeconds: later.stallSeconds};
     }));
   }
 
@@ -66,5 +76,6 @@ export class Audience {
       await stop();
     }));
     await this.browser?.close();
+    await killProcess(this.#probe);
   }
 }

@@ -105,12 +105,14 @@ export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsL
   await page.evaluate(playInPage, {kind, url, maxHeight, startsLate});
   const frames = [];
   // Only new frames are transferred, because the page's thread also feeds the player.
-  const takeNewFrames = () => JSON.stringify({newFrames: window.recording.frames.splice(0), errors: window.recording.errors, endTime: performance.now() / 1000});
+  const takeNewFrames = () => JSON.stringify({
+    newFrames: window.recording.frames.splice(0), errors: window.recording.errors, endTime: performance.now() / 1000, timeOrigin: (Date.now() - performance.now()) / 1000,
+  });
   return {
     async readRecording() {
-      const {newFrames, errors, endTime} = JSON.parse(await page.evaluate(takeNewFrames));
+      const {newFrames, ...recording} = JSON.parse(await page.evaluate(takeNewFrames));
       frames.push(...newFrames);
-      return {frames, errors, endTime};
+      return {frames, ...recording};
     },
     // A page cannot capture another origin's media.
     measureTone: kind === 'native' ? undefined : () => measureTone(page),
