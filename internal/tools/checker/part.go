@@ -160,11 +160,22 @@ func (ch *channel) addParts(index int, parsed *parsedPlaylist, response *history
 	if parsed.partTarget > 0 { // A playlist that has lost its parts has a longer hold-back.
 		p.partHoldBack = max(p.partHoldBack, parsed.partHoldBack)
 	}
-	if !response.IsCached && position.isBefore(newest.partPosition) &&
-		(newest.count > 0 || response.IsVariant) && newest.knownAt < response.Start {
+	isStale := func(position partPosition, newest *newestPart) bool {
+		if response.IsCached || !position.isBefore(newest.partPosition) || newest.count == 0 && !response.IsVariant || newest.knownAt >= response.Start {
+			return false
+		}
 		ch.reportViolation(playlistStale, index, newest.sequence, response.End,
 			"%s answered a request from %v with fewer than the %d parts that were listed by %v", response.Server, response.Start, newest.count, newest.knownAt)
-	} else if !response.IsCached && !response.IsVariant && position.isBefore(p.savedPart.partPosition) && p.savedPart.knownAt < response.Start {
+		return true
+	}
+	maxSaved := position
+	if index == sourceIndex && response.IsFilled && !response.IsVariant { // It omits the newest part of an open segment, and no more.
+		if !isStale(position, &p.filledPart) {
+			p.filledPart.advance(position, response.End)
+		}
+		maxSaved.count++
+	}
+	if !isStale(maxSaved, newest) && !response.IsCached && !response.IsVariant && maxSaved.isBefore(p.savedPart.partPosition) && p.savedPart.knownAt < response.Start {
 		ch.reportViolation(sourceLost, index, p.savedPart.sequence, response.End,
 			"%s answered a request from %v without part %d, which was acknowledged at %v", response.Server, response.Start, p.savedPart.count-1, p.savedPart.knownAt)
 	}

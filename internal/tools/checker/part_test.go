@@ -58,6 +58,9 @@ func TestHistoriesWithParts(t *testing.T) {
 	rewindTo := func(partCount int) func(*history.PlaylistResponse) {
 		return func(r *history.PlaylistResponse) { r.Body = []byte(renderPartPlaylist(partCount)) }
 	}
+	insertFilled := func(at time.Duration, partCount int) eventEdit {
+		return insertEvents(at, history.PlaylistResponse{Channel: "c", Rendition: "source", IsFilled: true, Start: at, End: at, Status: 200, Body: []byte(renderPartPlaylist(partCount))})
+	}
 	sealAfter := func(partCount int) eventEdit {
 		text := fmt.Sprintf("%s#EXTINF:%d.000,\n2.ts\n", renderPartPlaylist(2*partsPerSegment+partCount), partCount)
 		return func([]history.Event) []history.Event {
@@ -73,6 +76,9 @@ func TestHistoriesWithParts(t *testing.T) {
 		{name: "seal without a saved part", expectedKinds: "part_changed source_lost source_unknown", edit: sealAfter(1)},
 		{name: "older than a listed part", expectedKinds: "playlist_stale", edit: editResponse(7, rewindTo(5))},
 		{name: "acknowledged part is absent", expectedKinds: "source_lost", edit: editResponse(7, rewindTo(6))},
+		{name: "filled without the newest part", edit: insertFilled(7500*millisecond, 6)},
+		{name: "filled without two parts", expectedKinds: "playlist_stale", edit: insertFilled(7500*millisecond, 5)},
+		{name: "filled goes backward", expectedKinds: "playlist_stale", edit: combineEdits(insertFilled(7500*millisecond, 7), insertFilled(7600*millisecond, 6))},
 		{name: "blocking reload returns early", expectedKinds: "playlist_stale", edit: editResponse(6, func(r *history.PlaylistResponse) {
 			r.IsBlocking, r.BlockingSequence, r.BlockingPartCount = true, 1, 3
 		})},

@@ -36,8 +36,9 @@ type playlistState struct {
 	polledUntil time.Duration
 	// listedPart is the end of the longest response, and savedPart that of the newest acknowledged parts.
 	listedPart, savedPart newestPart
-	// variantPart is listedPart for the responses with IsVariant.
+	// variantPart is listedPart for the responses with IsVariant, and filledPart for the others of source/filled.m3u8.
 	variantPart  newestPart
+	filledPart   newestPart
 	partHoldBack time.Duration
 }
 
