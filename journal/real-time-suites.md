@@ -18,9 +18,10 @@ CPUs' steal time, and one `fdatasync` of 64 bytes every 0.25 s.
 | The disk | While builds were written back, `fdatasync` took up to 2.8 s, for 10 to 15 s at a time. All servers of a local cluster share that disk, so it is not one failure. Six of six runs of `TestFailuresOfAServerWithAllRoles` failed in such periods, with sources up to 15 s late. | `.ci/run` sets `TMPDIR=/dev/shm`, and runs the store's tests on the real filesystem too. The players' clusters keep their data in `TMPDIR`. |
 | The load tool's rule about its own timers | It alone failed two of three smoke runs, and two fault tests. | `--allow-lag` in the smoke run and the short set, which use no figures. Violations, stalls and the limit on unjudged entries still fail them. `make test-faults` keeps the rule. |
 | The link proxies run in the test's process | When only that process stopped for 0.56 s, all four servers found themselves isolated, and an upload of the rolling restart got 503. | Only tests with faults of links have proxies. |
-| A browser that gets no CPU time shows no frames | Both `worker-killed` cases failed; in the first, each viewer had 0.7 s of "stall". | With `STALLS=underruns`, a late frame counts only if the buffer ended within 1 s of it. `make test-players` still counts every late frame. The limit of 0.5 s is the same. |
+| A browser that gets no CPU time shows no frames | Both `worker-killed` cases failed; in the first, each viewer had 0.7 s of "stall". | A probe visits each CPU in turn, and records its own delays. A late frame does not count if the player had the media and such delays cover a quarter of the step. The limit of 0.5 s is the same. |
 
-`STALLS=underruns` misses a brief freeze or skip inside buffered media, such as a decoder's. It still finds a player that has stopped.
+At first CI set `STALLS=underruns`, which ignored every freeze or skip inside buffered media, such as a decoder's. With the probe, those count unless the machine was measurably late at that moment.
+On saturated cores the result approaches the old one, and each viewer's line shows the omitted time as `starved`. A second video as the witness would miss one withheld vCPU.
 
 ## Rejected
 

@@ -543,3 +543,14 @@ Former expected failures, changed by their fixes' author. No second reader has s
 | `TestJoinedRawAACFramesAreSeparated` | It also compares each frame's bytes and PTS. |
 | `TestFileDecodesStrictlyAfterLostTransportPackets` | Its input now passes ingest's demuxer or repair, which mark the damage. It has random losses of 7 packets and eight encoder settings, and also checks the order, the count and the pictures after the losses. |
 | `TestSeekIntoLostTimeShowsAPictureOfTheSource` | It requires the last picture before the loss, instead of any. |
+
+## Playlists that avoid freezes
+
+| Test | Change |
+| --- | --- |
+| The audit's rules `end-tag` and `date` | **A new contract**, for [a fix](bugs/newest-playlist-skips-last-entry.md). The renditions' playlists without a window ID must be complete at the first end tag, have their own within 8 s unless a broadcast has begun, and end together and for good. Their dates may jump after an ended broadcast. The other playlists have the old rules. |
+| The checker's rules for parts | **A new contract.** `source/filled.m3u8` may lack [exactly the newest part](bugs/hlsjs-stops-before-a-short-part.md) of an open segment, and must not go backward. `index.m3u8` has the old rules. |
+| `TestSourceListsAShortLastPartWithItsPredecessor`, and its expected failure | One test of `filled.m3u8`, with a short last part after any number of parts. The guess from the previous segment, which it tested, is deleted. |
+| `TestShortSegmentsStallNoViewerAtAGap` | Stricter: it must pass, for nine durations, three patterns of gaps, and the source too. |
+| `STALLS=underruns` | Replaced by [a measurement of CPU delays](real-time-suites.md). CI is stricter. `make test-players` omits a browser's step inside its buffer that such a delay explains. |
+| `long-reconnect-gop60-low` | Restored, with the expected failures of [video.js and Shaka](bugs/players-on-low-latency-channels.md). |

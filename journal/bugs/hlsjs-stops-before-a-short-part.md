@@ -10,9 +10,8 @@
 | Before | 21 | 11, of up to 7.7 s |
 | After | 0 | One of 0.5 s, not traced |
 
-- **The source's own playlist,** and a source that is too small for any rendition, list a part at its save, before the next one is known. They hold a part back if the open segment is under 0.4 s shorter
-  than the previous one, which costs as long. `TestSourceListsAShortLastPartWithItsPredecessor` shows it; no player was run.
-- **Remains:** those playlists still list a short last part alone if its segment's duration differs from the previous one's, as with irregular GOPs. Only a delay of every part by 0.4 s would cover that.
-  Once in 64 pauses of viewers, a change of supplier inside a GOP with B-frames left a hole of 0.1 s, at which hls.js stalled for 0.6 s. A rendition's part has as many frames as the source's, but in its own decode order, which is the probable cause.
+- **`source/filled.m3u8`** has no encoder that waits for the next part, and any part can precede a short last one. It therefore lists a part of an open segment once the next is saved, which costs 0.5 s, as in the variants.
+  A first version guessed the segment's end from its predecessor, and missed irregular GOPs. `source/index.m3u8` lists each part at its save. Test: `TestSourceListsAShortLastPartWithItsPredecessor`.
+- **Remains:** once in 64 pauses of viewers, a change of supplier inside a GOP with B-frames left a hole of 0.1 s, at which hls.js stalled for 0.6 s. A rendition's part has as many frames as the source's, but in its own decode order, which is the probable cause.
   `TestRenditionThatResumesInsideARunOfBFramesLeavesNoHole` is expected to fail: after a source's part that ends inside a run of B-frames, a resumed rendition omits one frame's PTS. No player was run on that case.
 - **Test:** `TestShortLastPartIsListedWithItsPredecessor`.

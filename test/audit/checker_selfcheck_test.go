@@ -117,6 +117,14 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 			c.Ends, getLastRead(c, 1).Playlist.IsEnded = map[int]time.Duration{0: 13 * time.Second}, true
 			addRead(200, getLastRead(c, 0).Playlist)(c)
 		}},
+		{"deferred end", "", func(c *channelHistory) {
+			c.Ends, getLastRead(c, sourceLevel).Playlist.IsEnded = map[int]time.Duration{0: 13 * time.Second}, true
+			addRead(200, getLastRead(c, 0).Playlist)(c)
+		}},
+		{"end deferred too long", "end-tag", func(c *channelHistory) {
+			c.Ends, getLastRead(c, sourceLevel).Playlist.IsEnded = map[int]time.Duration{0: 13 * time.Second}, true
+			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(200, 24), Playlist: getLastRead(c, 0).Playlist})
+		}},
 		{"slices joined wrongly", "determinism", func(c *channelHistory) { c.SegmentReads[0].Content.Hash++ }},
 		{"protected channel shed first", "shed-order", func(c *channelHistory) { c.IsProtected = true }},
 		{"protected channel kept", "", func(c *channelHistory) { *c = *newValidChannel(1, 4); c.IsProtected = true }},

@@ -258,7 +258,7 @@ const matrix = [
   ['owner-killed', 60, fastWorkers, {usesEdge: true, expectedFailure: /^video\.js-auto/, ...lowLatency}],
   ['waiting', 60, fastWorkers, {joinsEarly: true, expectedFailure: /^(video\.js|ffmpeg|mpv|hlsdemux|native-capped|shaka-capped)/, ...lowLatency}],
   ['reconnect', 60, fastWorkers, {expectedFailure: /^video\.js-auto|^shaka-\w+ is not at its original quality/, ...lowLatency}],
-  ['long-reconnect', 60, fastWorkers, {expectedFailure: /^video\.js-auto/, ...lowLatency}],
+  ['long-reconnect', 60, fastWorkers, {expectedFailure: /^(video\.js-auto|shaka)/, ...lowLatency}],
 ];
 
 const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 12));

@@ -41,7 +41,7 @@ func requireEveryEntryForAPollingViewer(t *testing.T, o *owner, absence time.Dur
 			position := p.GetPosition()
 			require.Equal(t, string(RenderPlaylist(p)), string(RenderPlaylist(getNewestPlaylist(o.follower))))
 			require.True(t, position.FirstSequence >= previous.FirstSequence && position.NextSequence >= previous.NextSequence, "%+v follows %+v", position, previous)
-			require.False(t, position.FirstSequence < endSequence && !(position.IsEnded && position.NextSequence == endSequence), "%+v continues an ended playlist", position)
+			require.True(t, position.FirstSequence >= endSequence || position.IsEnded && position.NextSequence == endSequence, "%+v continues an ended playlist", position)
 			if previous = position; position.IsEnded {
 				endSequence = position.NextSequence
 			}
