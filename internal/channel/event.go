@@ -10,6 +10,9 @@ const (
 	EventKeyPrefix = "v1/events/"
 )
 
+// FormatOfflineKey returns the key of the state that a channel has while it is in no shard's log. Its deletion removes that key.
+func FormatOfflineKey(id ID) string { return "v1/offline/" + id.String() }
+
 // Event types. A reconnect within the reconnect window causes neither.
 const (
 	EventStarted = "broadcast.started"

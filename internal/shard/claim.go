@@ -142,8 +142,10 @@ func (m *Manager) readShard(ctx context.Context, index int, epoch int64, head kv
 		}
 		return nil, fmt.Errorf("load shard %d: %w", index, err)
 	}
+	if s.head.splitCount > 0 || s.head.hasEvicted {
+		m.options.Settings.Format.Raise(head.Value[0]) // A head in a lower version would drop those fields.
+	}
 	if s.splitCount = s.head.splitCount; s.splitCount > 0 {
-		m.options.Settings.Format.Raise(head.Value[0]) // A head in a lower version would drop splitCount.
 		maps.DeleteFunc(s.channels, func(id channel.ID, _ *channelState) bool { return !m.holdsChannel(s, id) })
 	}
 	return s, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -21,6 +22,7 @@ const (
 func (m *Manager) runCommits(ctx context.Context) {
 	var slow slowCommits
 	var recent recentCommits
+	var nextSnapshotIndex int // The shards take turns, so that each completes its snapshot.
 	previousSentAt := m.options.Now()
 	monotonic.RepeatAligned(ctx, m.options.GetCommitInterval, func() {
 		sentAt := m.options.Now()
@@ -45,9 +47,15 @@ func (m *Manager) runCommits(ctx context.Context) {
 		}
 		var proposals []*proposal
 		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
-		for _, s := range m.listShards() {
-			if p, isSnapshot := m.propose(s, sentAt, allowsSnapshot); p != nil {
-				proposals, allowsSnapshot = append(proposals, p), allowsSnapshot && !isSnapshot
+		shards := m.listShards()
+		turn := max(0, slices.IndexFunc(shards, func(s *shard) bool { return s.index >= nextSnapshotIndex }))
+		for _, s := range slices.Concat(shards[turn:], shards[:turn]) {
+			p, isSnapshot := m.propose(s, sentAt, allowsSnapshot)
+			if p != nil {
+				proposals = append(proposals, p)
+			}
+			if isSnapshot {
+				allowsSnapshot, nextSnapshotIndex = false, s.index+1
 			}
 		}
 		if len(proposals) > 0 {
@@ -117,6 +125,9 @@ func (m *Manager) applyProposal(p *proposal, commit timeline.Commit) error {
 		return nil
 	}
 	s.headRevision, s.commitSentAt = commit.Revision, commit.SentAt
+	if p.evictionCount > 0 {
+		s.evictionRevision = commit.Revision
+	}
 	s.signalCommit()
 	for index := range p.records {
 		record := &p.records[index]

@@ -79,6 +79,8 @@ type headRecord struct {
 	floor int64
 	// splitCount selects the shard's channels; see partition. It is 0 before format version 4.
 	splitCount int
+	// hasEvicted is set once a channel has left the log of this shard or of its parent; see eviction.go.
+	hasEvicted bool
 }
 
 func (h *headRecord) CodeFields(c *wire.Codec) {
@@ -86,6 +88,9 @@ func (h *headRecord) CodeFields(c *wire.Codec) {
 	wire.Int(c, &h.floor)
 	if c.Version() >= 4 {
 		wire.Int(c, &h.splitCount)
+	}
+	if c.Version() >= evictionVersion {
+		wire.Bool(c, &h.hasEvicted)
 	}
 }
 

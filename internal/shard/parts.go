@@ -129,13 +129,13 @@ func (c *channelState) readPartPlaylist(p timeline.PartPlaylist, query Query, mi
 }
 
 // FindSource returns what is saved of one index of a broadcast.
-func (c Confirmation) FindSource(id channel.ID, broadcast string, index int64) (timeline.SavedSource, error) {
-	s, err := c.lockShard(id)
+func (c Confirmation) FindSource(ctx context.Context, id channel.ID, broadcast string, index int64) (timeline.SavedSource, error) {
+	s, state, err := c.manager.lockChannel(ctx, id, c.lockShard)
 	if err != nil {
 		return timeline.SavedSource{}, err
 	}
 	defer s.mutex.Unlock()
-	if state := s.channels[id]; state != nil {
+	if state != nil {
 		return state.log.FindSource(broadcast, index)
 	}
 	return timeline.SavedSource{}, nil

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ type proposal struct {
 	records     []timeline.Record
 	// requests are answered after the commit even if they are refused, because a refusal by a
 	// deposed owner may be wrong.
-	requests []*request
+	requests      []*request
+	evictionCount int
 }
 
 // propose returns what the shard has to commit now, or nil.
@@ -57,6 +59,7 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 			p.records = append(p.records, timeline.Record{Kind: timeline.KindDelete, Channel: state.id})
 		}
 	}
+	m.proposeEvictions(p, now)
 	if len(p.records) == 0 && len(p.requests) == 0 && !hasNewFloor {
 		return nil, false
 	}
@@ -97,7 +100,7 @@ func (m *Manager) raiseFloor(s *shard, now time.Duration) bool {
 	return isHigher
 }
 
-// proposeRequests decides on the first waiting request of each channel, and returns the new channels.
+// proposeRequests decides on the first waiting request of each channel, and returns the channels that enter the log.
 func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*channelState) {
 	s := p.shard
 	hasRecord := map[channel.ID]bool{}
@@ -106,7 +109,7 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 			return false
 		}
 		state, isKnown := s.channels[r.channel.ID]
-		if !isKnown {
+		if state = cmp.Or(state, r.state); state == nil {
 			state = newChannelState(&m.options.Settings, r.channel.ID, r.channel.Name)
 		}
 		if settings, exists := m.options.Registry.GetChannel(r.channel.ID); exists {

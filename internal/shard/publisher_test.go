@@ -40,7 +40,7 @@ func TestUnreportedStreamKeepsItsTurnOnlyWhileItsServerRuns(t *testing.T) {
 				time.Sleep(4 * time.Second)
 				epoch, err = owner.OpenSession(t.Context(), SessionRequest{Channel: 1, Broadcast: "standby"})
 				require.NoError(t, err)
-				ruling, err := owner.ReportSession(timeline.Report{Channel: 1, Broadcast: "standby", Epoch: epoch, HasSession: true, IsClaiming: true})
+				ruling, err := owner.ReportSession(t.Context(), timeline.Report{Channel: 1, Broadcast: "standby", Epoch: epoch, HasSession: true, IsClaiming: true})
 				require.NoError(t, err)
 				require.Equal(t, test.expected, ruling.Verdict)
 			})

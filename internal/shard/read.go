@@ -252,13 +252,13 @@ func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Dur
 }
 
 // DescribeChannel returns the channel's window.
-func (c Confirmation) DescribeChannel(id channel.ID) (timeline.Description, error) {
-	s, err := c.lockShard(id)
+func (c Confirmation) DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
+	s, state, err := c.manager.lockChannel(ctx, id, c.lockShard)
 	if err != nil {
 		return timeline.Description{}, err
 	}
 	defer s.mutex.Unlock()
-	if state := s.channels[id]; state != nil {
+	if state != nil {
 		description := state.log.Describe()
 		description.Silence = state.log.GetSilence(c.manager.options.Now())
 		description.Health = state.log.MeasureHealth(c.manager.options.Now())

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -32,12 +33,12 @@ func (m *Manager) OpenSession(ctx context.Context, session SessionRequest) (epoc
 	if err := m.submit(ctx, session.Channel, &request{session: &session}); err != nil {
 		return 0, err
 	}
-	s, err := m.lockShard(session.Channel)
+	s, state, err := m.lockChannel(ctx, session.Channel, m.lockShard)
 	if err != nil {
 		return 0, err
 	}
 	defer s.mutex.Unlock()
-	if state := s.channels[session.Channel]; state != nil {
+	if state != nil {
 		epoch = state.log.GetEpoch(session.Broadcast)
 	}
 	if epoch == 0 {
@@ -60,14 +61,14 @@ func (m *Manager) writeRevisionKey([]struct{}) ([]int64, error) {
 
 // ReportSession answers without a commit. That is safe on a deposed owner too: only a commit replaces a broadcast,
 // and a session that the log has closed stays closed.
-func (m *Manager) ReportSession(report timeline.Report) (timeline.Ruling, error) {
+func (m *Manager) ReportSession(ctx context.Context, report timeline.Report) (timeline.Ruling, error) {
 	m.options.Settings.Format.Raise(timeline.SessionVersion)
-	s, err := m.lockShard(report.Channel)
+	s, state, err := m.lockChannel(ctx, report.Channel, m.lockShard)
 	if err != nil {
 		return timeline.Ruling{}, err
 	}
 	defer s.mutex.Unlock()
-	switch state := s.channels[report.Channel]; {
+	switch {
 	case report.HasSession && report.Epoch > s.headRevision:
 		return timeline.Ruling{}, fmt.Errorf("%w: its log ends before epoch %d", ErrNotOwner, report.Epoch)
 	case state != nil:
@@ -76,4 +77,25 @@ func (m *Manager) ReportSession(report timeline.Report) (timeline.Ruling, error)
 		return timeline.Ruling{Verdict: timeline.VerdictClosed}, nil
 	}
 	return timeline.Ruling{Verdict: timeline.VerdictPublish}, nil
+}
+
+// ReportSessions returns timeline.VerdictUnknown for each report that fails. The evicted channels are read concurrently.
+func (m *Manager) ReportSessions(ctx context.Context, reports []timeline.Report) []timeline.Ruling {
+	rulings := make([]timeline.Ruling, len(reports))
+	var reads sync.WaitGroup
+	for index, report := range reports {
+		s, err := m.lockShard(report.Channel)
+		if err != nil {
+			continue
+		}
+		needsRead := s.mayHaveEvicted(report.Channel)
+		s.mutex.Unlock()
+		if judge := func() { rulings[index], _ = m.ReportSession(ctx, report) }; needsRead {
+			reads.Go(judge)
+		} else {
+			judge()
+		}
+	}
+	reads.Wait()
+	return rulings
 }

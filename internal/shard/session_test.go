@@ -49,7 +49,7 @@ func TestDeposedOwnerClosesNoSessionOfItsSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
 		report := timeline.Report{Channel: 1, Broadcast: "broadcast", HasSession: true, Epoch: c.store.GetRevision() + 1}
-		_, err := c.getServer(c.findOwner()).ReportSession(report)
+		_, err := c.getServer(c.findOwner()).ReportSession(t.Context(), report)
 		require.ErrorIs(t, err, ErrNotOwner)
 	})
 }

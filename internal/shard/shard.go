@@ -40,6 +40,9 @@ type shard struct {
 	nextFloorAt   time.Duration
 	firstPosition int64             // Of the log.
 	snapshot      *snapshotProgress // Nil between snapshots.
+
+	nextEvictionAt   time.Duration
+	evictionRevision int64 // Of the newest applied eviction in this epoch.
 }
 
 type channelState struct {

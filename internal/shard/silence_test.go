@@ -14,7 +14,7 @@ import (
 func (c *testCluster) describeFirstChannel() timeline.Description {
 	confirmation, err := c.getServer(c.findOwner()).Confirm(c.t.Context())
 	require.NoError(c.t, err)
-	description, err := confirmation.DescribeChannel(1)
+	description, err := confirmation.DescribeChannel(c.t.Context(), 1)
 	require.NoError(c.t, err)
 	return description
 }

@@ -16,6 +16,7 @@ const maxWaitingRequests = 8192
 // request appends a source segment, opens a session or, if both are nil, closes a broadcast.
 type request struct {
 	channel         channel.Channel
+	state           *channelState // When the request was queued. It applies if the channel is evicted.
 	source          *timeline.Source
 	session         *SessionRequest
 	closedBroadcast string
@@ -82,7 +83,7 @@ func (m *Manager) submit(ctx context.Context, id channel.ID, r *request) error {
 			return err
 		}
 	}
-	s, err := m.lockShard(id)
+	s, state, err := m.lockChannel(ctx, id, m.lockShard)
 	if err != nil {
 		return err
 	}
@@ -90,7 +91,7 @@ func (m *Manager) submit(ctx context.Context, id channel.ID, r *request) error {
 		s.mutex.Unlock()
 		return fmt.Errorf("shard %d has %d requests waiting for a commit", s.index, maxWaitingRequests)
 	}
-	r.done = make(chan struct{})
+	r.state, r.done = state, make(chan struct{})
 	s.requests = append(s.requests, r)
 	s.mutex.Unlock()
 	if err := s.wait(ctx, r.done); err != nil {

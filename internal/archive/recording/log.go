@@ -65,6 +65,9 @@ func (l *Log) EstimateSize() int {
 	return size
 }
 
+// IsEmpty reports whether there is neither an unfinished recording nor a history.
+func (l *Log) IsEmpty() bool { return len(l.recordings) == 0 && len(l.history.segments) == 0 }
+
 // ListRecordings returns the unfinished recordings and evidence, oldest first. The result is valid until the next Apply, and its elements for ever.
 func (l *Log) ListRecordings() []Recording { return l.recordings }
 

@@ -216,6 +216,11 @@ func (c *Channel) GetBroadcast() string { return c.broadcast.name }
 // IsLive reports whether a broadcast has started and not ended.
 func (c *Channel) IsLive() bool { return !c.isEnded }
 
+// IsIdle reports whether the channel lists nothing, and gets no record before a publisher's next request.
+func (c *Channel) IsIdle() bool {
+	return c.isEnded && c.IsOffline() && c.open == nil && len(c.endedWindows) == 0 && len(c.sessions.standbys) == 0 && !c.isWithdrawing
+}
+
 // IsAnnounced reports whether the channel is between its started and ended events.
 func (c *Channel) IsAnnounced() bool { return c.isAnnounced }
 

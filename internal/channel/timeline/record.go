@@ -20,7 +20,7 @@ const (
 	KindAnnounce RecordKind = 4 // The channel has become playable.
 	KindTimeout  RecordKind = 5 // The reconnect window has passed; the broadcast may still resume.
 	KindClose    RecordKind = 6 // The publisher has ended the broadcast.
-	KindDelete   RecordKind = 7 // The channel is deleted. Its holder discards it instead of calling Apply.
+	KindDelete   RecordKind = 7 // The channel is deleted, or stored elsewhere. Its holder discards it instead of calling Apply.
 	KindDue      RecordKind = 8 // Lists the committed and future entries of the segments before Sequence.
 	KindRelease  RecordKind = 9 // Players may have the playlists that were held; see IsReady.
 

@@ -151,6 +151,18 @@ func TestMissesShareReads(t *testing.T) {
 	})
 }
 
+func TestDeletionRemovesTheStateOfAnOfflineChannel(t *testing.T) {
+	runWithServers(t, func(t *testing.T, store *kvtest.Store, a, _ testServer) {
+		client, key := store.NewClient(), channel.FormatOfflineKey(a.putChannel(t, "news", ChannelUpdate{}).Channel.ID)
+		_, _, err := client.Commit(t.Context(), kvtest.NewPut(key, 0, "state"))
+		require.NoError(t, err)
+		require.NoError(t, getError(a.DeleteChannel(t.Context(), "news", anyPresent)))
+		entry, _, err := client.Get(t.Context(), key)
+		require.NoError(t, err)
+		require.Zero(t, entry.Revision)
+	})
+}
+
 func TestDeletedChannelIsGoneUntilItsTombstoneExpires(t *testing.T) {
 	runWithServers(t, func(t *testing.T, store *kvtest.Store, a, b testServer) {
 		ctx := t.Context()

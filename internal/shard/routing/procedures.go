@@ -78,7 +78,7 @@ var (
 			if err != nil {
 				return timeline.SavedSource{}, err
 			}
-			return confirmation.FindSource(request.Channel, request.Broadcast, request.Index)
+			return confirmation.FindSource(ctx, request.Channel, request.Broadcast, request.Index)
 		},
 	}
 	acceptPartResults = procedure[[]job.PartResult, job.PartReceipt]{
@@ -96,7 +96,7 @@ var (
 			if err != nil {
 				return timeline.Description{}, err
 			}
-			return confirmation.DescribeChannel(id)
+			return confirmation.DescribeChannel(ctx, id)
 		},
 	}
 )

@@ -44,14 +44,12 @@ var (
 	reportSessions = procedure[reportList, rulingList]{
 		"report-sessions", failoverTimeout,
 		func(reports reportList) channel.ID { return reports[0].Channel },
-		func(_ context.Context, m *shard.Manager, reports reportList) (rulings rulingList, err error) {
-			rulings = make(rulingList, len(reports))
-			for index, report := range reports {
-				if rulings[index], err = m.ReportSession(report); err != nil && len(reports) == 1 {
-					return nil, err
-				}
+		func(ctx context.Context, m *shard.Manager, reports reportList) (rulingList, error) {
+			if len(reports) > 1 {
+				return m.ReportSessions(ctx, reports), nil
 			}
-			return rulings, nil
+			ruling, err := m.ReportSession(ctx, reports[0])
+			return rulingList{ruling}, err
 		},
 	}
 )
