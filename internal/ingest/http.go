@@ -38,7 +38,7 @@ func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *
 	return func(w http.ResponseWriter, r *http.Request) {
 		p := publisher{arrivedAt: time.Now()}
 		if s.options.WaitForCore != nil {
-			s.options.WaitForCore(strings.TrimSuffix(r.PathValue("index"), ".ts") == "0")
+			s.options.WaitForCore(r.PathValue("channel"), strings.TrimSuffix(r.PathValue("index"), ".ts") == "0")
 		}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
 		if err == nil {

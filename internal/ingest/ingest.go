@@ -99,8 +99,8 @@ type Options struct {
 	// WaitUntilOrphaned, if set, reports whether an upload of the segment can only be on a failed server. It may wait
 	// for a failure until ctx ends.
 	WaitUntilOrphaned func(context.Context, SegmentID) bool
-	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.
-	WaitForCore func(isStart bool)
+	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isFirstSegment is set for index 0.
+	WaitForCore func(channelName string, isFirstSegment bool)
 	// DerivePassphrase, if set, returns the passphrase of a channel's encrypted SRT callers.
 	DerivePassphrase func(channel.Channel) string
 	// OnRefusal, if set, learns why a channel's publisher was turned away. It must not block.

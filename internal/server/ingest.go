@@ -46,12 +46,16 @@ func (s *server) buildIngest() (err error) {
 }
 
 // waitForCore ignores the request's context, because a complete upload is saved even if its client has left.
-func (s *server) waitForCore(isStart bool) {
-	class := admission.ClassSource
-	if isStart {
-		class = admission.ClassStart
+func (s *server) waitForCore(channelName string, isFirstSegment bool) {
+	_ = s.pacer.WaitForCore(s.lifetime, classifyUpload(s.registry, channelName, isFirstSegment)) // These classes have no timeout.
+}
+
+// classifyUpload counts a reconnect as a source, since its channel would otherwise end.
+func classifyUpload(channels interface{ IsNameLive(string) bool }, channelName string, isFirstSegment bool) admission.Class {
+	if isFirstSegment && !channels.IsNameLive(channelName) {
+		return admission.ClassStart
 	}
-	_ = s.pacer.WaitForCore(s.lifetime, class) // These classes have no timeout.
+	return admission.ClassSource
 }
 
 // admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.

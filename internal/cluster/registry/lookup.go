@@ -196,6 +196,12 @@ func (r *Registry) IsLive(id channel.ID) bool {
 	return found
 }
 
+// IsNameLive is IsLive for a channel's name.
+func (r *Registry) IsNameLive(name string) bool {
+	record := r.mirror.channels.get(name)
+	return record.exists() && r.IsLive(record.ID)
+}
+
 // GetLiveState is IsLive with the start of the broadcast.
 func (r *Registry) GetLiveState(id channel.ID) (state channel.LiveState, isLive bool) {
 	value, isLive := r.liveIDs.Load(id.String())

@@ -17,9 +17,10 @@ const (
 	// levelEssential has the reads of one cache. A client whose read waits opens another connection, so its handshake must not pass them.
 	levelEssential
 	levelSheddable
+	levelStart
 	// levelHandshake has the handshakes beyond their shares. It follows all transfers, because a client whose transfer waits opens another connection, which costs more.
 	levelHandshake
-	levelStart
+	levelJoin
 	// levelSurplus has what exceeds the guaranteed share of its class.
 	levelSurplus
 	levelArchive
@@ -35,7 +36,7 @@ const (
 	ClassWorker
 	// ClassSheddable is any other transfer of a worker.
 	ClassSheddable
-	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
+	// ClassStart is the first segment on a channel that is not live. A flood of them must not delay the live channels.
 	ClassStart
 	// ClassJoin is the start of a worker's session. While handshakes wait, the worker would get jobs but no
 	// connection for them. The refusal precedes the worker's timeout, which would close the connection.
@@ -86,7 +87,7 @@ var classPolicies = [classCount]classPolicy{
 	ClassSource:          {level: levelSource, cost: transferCost},
 	ClassHandshake:       {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
 	ClassWorker:          {level: levelLowest, cost: transferCost},
-	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelStart, timeout: timing.Failure / 2},
+	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelJoin, timeout: timing.Failure / 2},
 	ClassAdmin:           {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus},
 	classViewer:          {level: levelEssential, cost: requestCost, share: guaranteedShare, surplusLevel: levelSurplus, timeout: media.TargetDuration},
 	classReload:          {level: levelLowest, cost: responseCost, share: guaranteedShare, surplusLevel: levelSurplus},

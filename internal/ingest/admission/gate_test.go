@@ -86,6 +86,19 @@ func TestFloodGetsOnlyItsGuaranteedShareBeforeTheHigherRenditions(t *testing.T) 
 	}
 }
 
+func TestFirstSegmentPassesAFloodOfHandshakes(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		const guaranteedCount, countPerRound = 200, int(roundTime / handshakeCost)
+		s.sendRequests(ClassHandshake, 5000)
+		s.sendRequests(ClassStart, 1)
+		var started []Class
+		for range guaranteedCount/countPerRound + 1 {
+			started = append(started, s.runRound()...)
+		}
+		require.Contains(t, started, ClassStart)
+	})
+}
+
 func TestWorkersDoNotUseTheHandshakeShareOfPublishers(t *testing.T) {
 	runBusyServer(t, func(t *testing.T, s *busyServer) {
 		const guaranteedCount, countPerRound = 200, int(roundTime / handshakeCost)
