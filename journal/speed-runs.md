@@ -59,3 +59,10 @@ The simulator does not show it. With the same pool and 64 seeds, `capacity_share
 ## Upgrade
 
 The upgrade tests from e2371330 passed on 9ea85185. Those from earlier releases were not repeated.
+
+## On aa0f67af
+
+- Seeds 601 to 605 of the generator, on a quiet host: `capacity_share` 0.926, 1.000, 0.970, 0.984 and 1.000, with 5, 0, 1, 0 and 1 gaps in 160p30, and no violation or stall. The fourth run is invalid: a timer of the load tool was 1.4 s late.
+- Four scripts of the streams' bugs pass. That of aligned segments has 0.937.
+- On 7d6ac62a, with 3,000 channels and survivors at half of their CPU time, three crashes had no violation and 2, 1 and 6 gaps in 160p30. In one, viewers stalled for 2,656 s in all, which is untraced. Two restarts passed.
+- On the same commit, the slowest source took 0.89 s at a follower's crash, 0.72 s at the loss of its disk, 0.98 s at its partition and 0.32 s at its restart. For the leader, the loss of its disk took 0.64 s and its partition 1.30 s.
