@@ -70,6 +70,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 				s, err := m.readShard(ctx, index, owner.Revision, head, earlyLogs[position])
 				if s != nil {
 					s.recoveryRevision = results[len(results)-1].Actual[len(indexes)].Revision
+					s.isHandedOver = !isFailover
 					m.serveShard(s, owners[index].server, isFailover)
 				}
 				m.recordOutcome(index, err)

@@ -33,7 +33,7 @@ func (m *Manager) resumeFeeds(s *shard, state *channelState) {
 func (m *Manager) AcceptPartResults(results []job.PartResult) (receipt job.PartReceipt, err error) {
 	err = m.useJobChannel(results[0].ID, func(s *shard, state *channelState) error {
 		for _, result := range results {
-			if result.Epoch == s.epoch && (result.Object.Revision < s.head.floor || state.log.AcceptPartResult(result) != nil) {
+			if s.acceptsPartsOfEpoch(result.Epoch) && (result.Object.Revision < s.head.floor || state.log.AcceptPartResult(result) != nil) {
 				receipt.Closed |= job.NewRenditionSet(result.ID.Rendition)
 			}
 		}
@@ -41,6 +41,12 @@ func (m *Manager) AcceptPartResults(results []job.PartResult) (receipt job.PartR
 		return nil
 	})
 	return receipt, err
+}
+
+// acceptsPartsOfEpoch also holds for a predecessor that has handed the shard over, and so has ended its streams. Before
+// a recovery of the metadata, a sequence number may have had another source.
+func (s *shard) acceptsPartsOfEpoch(epoch int64) bool {
+	return epoch == s.epoch || s.isHandedOver && s.recoveryRevision < epoch && epoch < s.epoch
 }
 
 // PartQuery selects a part.

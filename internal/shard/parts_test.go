@@ -68,3 +68,10 @@ func TestSuccessorResumesTheFeedOfAnOpenSegment(t *testing.T) {
 		}))
 	})
 }
+
+func TestOwnerAcceptsEarlierEpochsPartsOnlyAfterAHandover(t *testing.T) {
+	for isHandedOver, expected := range map[bool][]int64{false: {5}, true: {3, 4, 5}} {
+		s := &shard{epoch: 5, recoveryRevision: 2, isHandedOver: isHandedOver}
+		require.Equal(t, expected, slices.DeleteFunc([]int64{0, 1, 2, 3, 4, 5, 6}, func(epoch int64) bool { return !s.acceptsPartsOfEpoch(epoch) }))
+	}
+}

@@ -30,6 +30,7 @@ type shard struct {
 	recordingChanges []recordingChange
 	// hasCurrentRegistry is set once the registry's mirror has every write that preceded the claim.
 	hasCurrentRegistry atomic.Bool
+	isHandedOver       bool  // The previous owner had not failed.
 	recoveryRevision   int64 // That of kv.LatestRecoveryKey at the claim.
 
 	head         headRecord // Includes the batch in flight.

@@ -105,6 +105,7 @@ func (d *Dispatcher) dropReleasedFeeds(now time.Duration) {
 		if f.isOwn && d.releasedChannels[id.Channel] {
 			if f.isOwn, f.isScheduled = false, true; !isSole {
 				d.scheduler.DropFeed(now, id)
+				d.dueOffers = append(d.dueOffers, f.runs...) // Results that waited for a slower rendition are not in the log.
 			}
 		}
 	}

@@ -96,6 +96,18 @@ func TestStreamedPartsAreStoredAndOfferedAgainToANewOwner(t *testing.T) {
 	require.Equal(t, result, c.waitForLastPart(feed.Epoch))
 }
 
+func TestStreamedPartsAreOfferedAgainAtTheReleaseOfTheirChannel(t *testing.T) {
+	c := startStreamCluster(t)
+	c.startStreamWorker("one", func(*encoder.PartDescription) {})
+	feed := c.feedSegment()
+	result := c.waitForLastPart(feed.Epoch)
+	c.mutex.Lock()
+	c.partResults = nil
+	c.mutex.Unlock()
+	c.servers[0].ReleaseChannel(feed.Channel)
+	require.Equal(t, result, c.waitForLastPart(feed.Epoch))
+}
+
 // The scheduler learns of a part at its next tick, and the worker at once. See journal/bugs/early-part-result-is-dropped.md.
 func TestResultThatPrecedesTheSchedulersTickContinuesItsStream(t *testing.T) {
 	c := startStreamCluster(t)

@@ -58,7 +58,7 @@ func (f *Feed) Precedes(other *Feed) bool {
 // The attempt's first part starts with an IDR picture, and each has the timestamps and the layout of the source's part.
 type PartResult struct {
 	ID ID
-	// Epoch is that of the latest Feed. An owner ignores another one, whose scheduler would compete with its own.
+	// Epoch is that of the latest Feed. An owner ignores another one, whose scheduler would compete with its own, except after a handover.
 	Epoch int64
 	// AttemptID is unique among the job's attempts. All results with one AttemptID extend the same bytes.
 	AttemptID  uint64
