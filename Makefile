@@ -1,4 +1,4 @@
-.PHONY: build build-encoder demo test test-encoder lint-encoder test-race test-virtual test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files install-encoder dist dist-encoder clean
+.PHONY: build build-encoder demo test test-encoder lint-encoder test-race test-virtual test-properties test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files install-encoder dist dist-encoder clean
 
 PREFIX ?= /usr/local
 NFPM ?= bin/nfpm
@@ -83,17 +83,28 @@ test-virtual: SEEDS = 1000
 test-virtual:
 	go test -c -o bin/virtual.test ./test/virtual
 	bin/virtual.test -test.run NearlyFullLinks -large -first-seed $(SEED)
+	bin/virtual.test -test.run 'DividedPoolLeavesADegradedPath|SmallPoolWithAFullLinkKeeps|HandoverDropsNoResult' -large -test.count 10
 	seq $(SEED) $$(($(SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 xargs -P $$(nproc) -n 1 bin/virtual.test -test.run TestRandomFaults -seeds 1 -first-seed
 
-# These two need the machine to themselves, because they check time limits.
+# Gives every property test new inputs; make test has one seed. A failure prints the seed that repeats it.
+PROPERTY_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/pgregory.net\/rapid/ {print $$1}')
+test-properties: CHECKS = 100000
+test-properties:
+	RAPID_SEED=0 RAPID_CHECKS=$(CHECKS) go test -count 1 -timeout 1h $(PROPERTY_PACKAGES)
+
+# These two need the machine to themselves, because they check time limits. sync keeps the writeback of the build
+# from delaying the servers' writes.
 test-faults-short:
-	go test ./test/faults -count 1 -v -parallel 2 -faults short -allow-lag
+	go test -c -o bin/faults.test ./test/faults
+	sync
+	cd test/faults && ../../bin/faults.test -test.v -test.timeout 20m -test.parallel 2 -faults short -repeat-lagging-run
 
 # One cluster runs on each core.
 test-faults: SEED = 1
 test-faults:
 	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
 	go test ./internal/cluster/etcd -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
+	sync
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
 
 # Damages one server's files under load, in CASES clusters. Each needs half a core for 75 s.
@@ -119,8 +130,12 @@ $(RELEASE_BINARIES):
 test-overload:
 	go test ./test/overload -count 1 -v -timeout 30m -parallel 2 -overload
 
+# A run whose only fault is that the load tool's timers were late is repeated once. A run that has failed never is.
+SMOKE_RUN = bin/sparecast bench scenarios/smoke.yaml --route-by-holder=false --report bin/smoke.json
 smoke: build
-	bin/sparecast bench scenarios/smoke.yaml --route-by-holder=false --allow-lag --report bin/smoke.json
+	rm -f bin/smoke.json
+	sync
+	$(SMOKE_RUN) || { jq -e '.verdict == "invalid" and all(.invalid_reasons[]; contains("fell behind"))' bin/smoke.json && $(SMOKE_RUN); }
 
 # Needs SeaweedFS, 8 idle cores and space on ext4; see docs/performance.md.
 LOAD_CPUS ?= 4-7

@@ -21,6 +21,8 @@ type fault struct {
 	inject func(r *loadRun, server *localcluster.Server) (revert func() error)
 	// minDuration is how long the fault needs to have its effect.
 	minDuration time.Duration
+	// makesSlow is set if the server keeps running, and so waits before it returns.
+	makesSlow bool
 }
 
 var (
@@ -40,7 +42,7 @@ var (
 		require.NoError(r.t, server.Stop(ctx))
 		return server.Start
 	}}
-	pause = fault{name: "pause", inject: func(r *loadRun, server *localcluster.Server) func() error {
+	pause = fault{name: "pause", makesSlow: true, inject: func(r *loadRun, server *localcluster.Server) func() error {
 		require.NoError(r.t, server.Pause())
 		return server.Resume
 	}}
@@ -49,7 +51,7 @@ var (
 		return server.Start
 	}}
 	oldDisk     = fault{name: "old disk", inject: injectOldDisk, minDuration: 4 * time.Second}
-	failingDisk = fault{name: "failing disk", inject: injectFailingDisk, minDuration: 4 * time.Second}
+	failingDisk = fault{name: "failing disk", makesSlow: true, inject: injectFailingDisk, minDuration: 4 * time.Second}
 	// Corruption is found only by a read, so it lasts until the objects have left the playlists.
 	corruption        = fault{name: "corrupt objects", inject: injectCorruption, minDuration: 30 * time.Second}
 	partition         = newLinkFault("partition", blockedLink, blockedLink)
@@ -69,7 +71,7 @@ var (
 
 // newLinkFault returns a fault of the traffic between servers. Clients still reach all of them.
 func newLinkFault(name string, inbound, outbound localcluster.Link) fault {
-	return fault{name: name, inject: func(r *loadRun, server *localcluster.Server) func() error {
+	return fault{name: name, makesSlow: true, inject: func(r *loadRun, server *localcluster.Server) func() error {
 		require.NoError(r.t, r.SetServerLinks(server, inbound, outbound))
 		return func() error { return r.Heal(server) }
 	}}
@@ -129,6 +131,9 @@ func (r *loadRun) runFault(f fault, server *localcluster.Server, duration time.D
 	}
 	require.NoError(r.t, revert())
 	recordRecovery()
+	if f.makesSlow {
+		r.addSlowFault(server)
+	}
 	revertTime := time.Now()
 	r.waitUntilRepaired()
 	r.t.Logf("%s: repaired after %v", server.Name, time.Since(revertTime).Round(time.Millisecond))

@@ -26,8 +26,10 @@ const (
 	conditionTimeout = time.Minute
 	// warmUp lets every channel save its first segments.
 	warmUp = 8 * time.Second
-	// relapseTime covers the returns of slow servers, whose wait doubles with each relapse (docs/metadata.md).
-	relapseTime = 30 * time.Second
+	// returnWait is the wait of a slow server, which doubles with each relapse (docs/metadata.md).
+	returnWait = 5 * time.Second
+	// maxRelapseTime is the most that those doublings may add to the time for a test's faults.
+	maxRelapseTime = 30 * time.Second
 
 	// The paused workers deliver different, valid bytes after the owners have changed several times.
 	scenarioFormat = `
@@ -45,7 +47,10 @@ events: [{at: 7s, action: pause, target: runners, fraction: 0.15, duration: %v}]
 type loadRun struct {
 	*loadrun.Run
 	t       *testing.T
-	endTime time.Time
+	endTime time.Time // The faults and their repairs must end before it.
+	// relapseReserve is the part of the load after endTime, and slowCounts counts the faults that have made each server slow.
+	relapseReserve time.Duration
+	slowCounts     map[string]int
 }
 
 // startRun returns once the load is warm. The load ends after duration.
@@ -58,9 +63,19 @@ func startRunWithChannels(t *testing.T, options localcluster.Options, duration t
 	return startScenario(t, options, duration, formatScenario(duration, 0, channelCount))
 }
 
-// startRunWithRelapses is startRun for faults that make one server slow repeatedly. Its load continues for relapseTime.
+// startRunWithRelapses is startRun for faults that make one server slow repeatedly. Its load continues for maxRelapseTime,
+// but the faults may exceed duration only by what their relapses have added to the waits.
 func startRunWithRelapses(t *testing.T, options localcluster.Options, duration time.Duration) *loadRun {
-	return startScenario(t, options, duration+relapseTime, formatScenario(duration, relapseTime, *channelCount))
+	r := startScenario(t, options, duration, formatScenario(duration, maxRelapseTime, *channelCount))
+	r.relapseReserve = maxRelapseTime
+	return r
+}
+
+// addSlowFault postpones endTime by the time that a relapse adds to the wait of server.
+func (r *loadRun) addSlowFault(server *localcluster.Server) {
+	extension := min(r.relapseReserve, returnWait<<min(r.slowCounts[server.Name], 5)-returnWait)
+	r.endTime, r.relapseReserve = r.endTime.Add(extension), r.relapseReserve-extension
+	r.slowCounts[server.Name]++
 }
 
 // formatScenario returns a scenario whose events depend on duration, and whose load lasts extension longer.
@@ -71,11 +86,12 @@ func formatScenario(duration, extension time.Duration, channelCount int) []byte 
 // startScenario is startRun with another scenario. Set options.Partitionable only for faults of links: the proxies
 // run in the test's process, so a pause of that process interrupts all traffic between the servers.
 func startScenario(t *testing.T, options localcluster.Options, duration time.Duration, scenarioText []byte) *loadRun {
+	t.Cleanup(func() { repeatLaggingTest(t) }) // It follows the end of the cluster.
 	run := loadrun.Start(t, loadrun.Options{
-		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, AllowsLag: *allowsLag, ScenarioText: scenarioText,
+		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, AllowsLag: *repeatsLaggingRun, ScenarioText: scenarioText,
 	})
 	time.Sleep(warmUp)
-	return &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
+	return &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration), slowCounts: map[string]int{}}
 }
 
 // recordFault tells the checker about a fault of the server at serverURL, or of all if that is
@@ -89,9 +105,12 @@ func (r *loadRun) recordFault(serverURL, action string) (recordRecovery func()) 
 
 // finish waits for the end of the load. It logs the slowest source segment from each fault to the next.
 func (r *loadRun) finish() *bench.Result {
-	r.t.Logf("the faults ended %v before the load", time.Until(r.endTime).Round(time.Second))
-	require.True(r.t, time.Now().Before(r.endTime), "the load ended before the faults did")
+	r.t.Logf("the faults ended %v before their time limit", time.Until(r.endTime).Round(time.Second))
+	require.True(r.t, time.Now().Before(r.endTime), "the faults and their repairs exceeded their time limit")
 	result := r.WaitForResult()
+	if *repeatsLaggingRun && result.LoadTool.HasLagged {
+		laggingTests.Store(r.t.Name(), true)
+	}
 	faults := slices.DeleteFunc(slices.Clone(result.Faults), func(fault report.Fault) bool { return fault.IsRecovery })
 	for index, fault := range faults {
 		rows := result.Timeline

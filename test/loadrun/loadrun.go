@@ -63,6 +63,7 @@ func Start(t *testing.T, options Options) *Run {
 	r.Cluster, err = localcluster.Start(t.Context(), options.Cluster)
 	require.NoError(t, err)
 	t.Cleanup(r.closeCluster)
+	startDiskProbe(t)
 	if options.StartWorkers != nil {
 		options.StartWorkers(r.Cluster)
 	}

@@ -126,6 +126,7 @@ func TestAllowedLagIsOnlyReported(t *testing.T) {
 	result.addHealth(0, part.Health{MaxLag: 2 * time.Second, LaggingTime: 10 * time.Second}, time.Minute, true)
 	require.Empty(t, result.InvalidReasons)
 	require.EqualValues(t, 2000, result.LoadTool.LagMsMax)
+	require.True(t, result.LoadTool.HasLagged)
 }
 
 func TestExpectedRefusalsKeepARunValid(t *testing.T) {

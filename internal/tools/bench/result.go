@@ -45,6 +45,8 @@ type LoadToolUsage struct {
 	Cores     float64 `json:"cores"` // CPU time per run time.
 	RSSMB     float64 `json:"rss_mb"`
 	LagMsMax  int64   `json:"lag_ms_max"`
+	// HasLagged is set if late timers make the run invalid, or would without AllowsLag.
+	HasLagged bool `json:"has_lagged"`
 	// StealShareMax is the largest share of a part's CPUs that their hypervisor withheld.
 	StealShareMax float64 `json:"steal_share_max"`
 }
@@ -168,7 +170,8 @@ func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Durat
 	r.LoadTool.Cores += health.CPUTime.Seconds() / runTime.Seconds()
 	r.LoadTool.RSSMB += float64(health.MaxRSSBytes) / 1e6
 	r.LoadTool.LagMsMax = max(r.LoadTool.LagMsMax, health.MaxLag.Milliseconds())
-	if !allowsLag && (health.MaxLag > maxLag || health.LaggingTime.Seconds() > maxLaggingShare*runTime.Seconds()) {
+	hasLagged := health.MaxLag > maxLag || health.LaggingTime.Seconds() > maxLaggingShare*runTime.Seconds()
+	if r.LoadTool.HasLagged = r.LoadTool.HasLagged || hasLagged; hasLagged && !allowsLag {
 		r.addInvalidReason("part %d fell behind: its timers were up to %v late, and more than %v late for %v in total; give it more cores or lower the scale",
 			partIndex, health.MaxLag.Round(time.Millisecond), part.LagThreshold, health.LaggingTime.Round(time.Millisecond))
 	}
