@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,7 +89,7 @@ func TestTLSAndRedaction(t *testing.T) {
 	require.EqualError(t, b.Put(t.Context(), "a/1/x", []byte("x")), "S3 PUT a/1/x: refused [credential] with [credential]")
 }
 
-// retryingBucket repeats failed requests, as the product does. SeaweedFS answers 500 after its own timeouts on a busy machine.
+// retryingBucket repeats the requests that get status 500, as the product does. SeaweedFS answers so after its own timeouts on a busy machine.
 type retryingBucket struct {
 	Bucket
 	t *testing.T
@@ -96,7 +97,7 @@ type retryingBucket struct {
 
 func (b retryingBucket) repeatRequest(send func() error) (err error) {
 	testenv.WaitUntil(b.t, 3*time.Minute, "the server answers", func() bool {
-		if err = send(); err == nil || errors.Is(err, ErrNotFound) {
+		if err = send(); err == nil || !strings.Contains(strings.ToLower(err.Error()), "internal") {
 			return true
 		}
 		b.t.Log(err)
@@ -136,7 +137,9 @@ func TestSeaweedFS(t *testing.T) {
 
 	t.Setenv("AWS_ACCESS_KEY_ID", s3test.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "another-secret")
-	require.Error(t, openURL(t, s3test.FormatURL(endpoint), "").Put(t.Context(), "a/1/x", []byte("x")), "the server checks signatures")
+	err := retryingBucket{openURL(t, s3test.FormatURL(endpoint), ""), t}.Put(t.Context(), "a/1/x", []byte("x"))
+	require.ErrorIs(t, err, ErrDenied)
+	require.ErrorContains(t, err, "signature")
 }
 
 func TestErrorsQuoteNoCredential(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const (
@@ -230,19 +231,22 @@ func measureMaxAudioLag(frames []modelFrame) (maxLag int64) {
 	return maxLag
 }
 
-// measureGapAtFault returns the longer video gap next to the first frame after faultTicks. If the video's clock alone jumps
-// there, only the arrival dates that frame, and it arrives the same way if it is late by the second gap or ends a longer first.
-func measureGapAtFault(frames []modelFrame) int64 {
-	video := slices.DeleteFunc(slices.Clone(frames), func(frame modelFrame) bool { return frame.isAudio })
-	index := slices.IndexFunc(video, func(frame modelFrame) bool { return frame.captureTime >= faultTicks })
-	return max(video[index].captureTime-video[index-1].captureTime, video[index+1].captureTime-video[index].captureTime)
-}
-
 func TestRandomPublishersStayInSync(t *testing.T) {
 	t.Parallel()
+	checkRandomPublishers(t, "", *firstSeed, *seedCount)
+}
+
+// If the video's clock alone jumps next to a gap, only the arrival dates that frame. It arrives the same way if it is
+// late by the second gap, or ends a longer first one.
+func TestVideoJumpNextToAGapKeepsTheSoundWithItsPicture(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "sync error", func(t *testing.T) { checkRandomPublishers(t, "video jumps, variable frame rate", 20, 80) })
+}
+
+// checkRandomPublishers runs the case with the name caseName, or all if that is empty.
+func checkRandomPublishers(t *testing.T, caseName string, firstSeed, seedCount uint64) {
 	const exact, twoFrames = 0, 2 * second / 10 // At the lowest frame rate.
 	const oneGap = 21 * second / 10             // No timestamp says how much of a step in a still period is a jump.
-	const strictSeedCount = 20                  // These seeds keep the margin of twoFrames in every case.
 	keepFrames := func(*modelFrame, modelFault) bool { return true }
 	getJump := func(fault modelFault, _ int64) int64 { return fault.jump }
 	getSmallJump := func(fault modelFault, _ int64) int64 { return fault.smallJump }
@@ -293,9 +297,12 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 		"video jumps, then both are dropped":       {false, addLaterDrop(shiftFrames(videoTrack, getSmallJump), bothTracks), exact},
 		"audio drifts and steps back":              {false, shiftFrames(audioTrack, getDrift), exact},
 	} {
+		if caseName != "" && name != caseName {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 				random := rand.New(rand.NewPCG(seed, 9))
 				frames := newModel(random, c.isVariable)
 				fault := modelFault{
@@ -311,9 +318,6 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 				}
 				expected, actual := getExpectedSyncError(kept), measureSyncError(t, kept)
 				followed, margin := getLastStepDifference(kept), min(c.maxError, twoFrames)
-				if seed >= strictSeedCount && c.isVariable && c.maxError == oneGap && max(followed, -followed) > maxTrackSkew {
-					margin += measureGapAtFault(kept)
-				}
 				// The audio's latency can take a followed jump beyond maxTrackSkew. That audio is dated by its arrival.
 				if lag := measureMaxAudioLag(kept); expected < 0 && lag > maxTrackSkew && actual >= 0 {
 					assert.LessOrEqual(t, actual, lag+expected+twoFrames, "seed %d, %+v", seed, fault)
