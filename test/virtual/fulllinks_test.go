@@ -11,7 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
-var runsLargeClusters = flag.Bool("large", false, "run the tests of 20 servers, which take minutes")
+var runsLargeClusters = flag.Bool("large", false, "run the tests of 20 servers or large pools, which take minutes")
 
 // testWithLimitedLinks starts 420 channels at once on 20 servers. linkRate is in bits per second, before the payload is scaled.
 func testWithLimitedLinks(t *testing.T, linkRate float64, duration time.Duration, viewerCount int, test func(*testing.T, *Run)) {

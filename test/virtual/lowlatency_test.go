@@ -31,6 +31,11 @@ func requirePartPromises(t *testing.T, r *Run) *bench.Result {
 	return result
 }
 
+// requireNoDroppedPart is not for a shortfall, in which the cancellation of a stream may cross its result.
+func requireNoDroppedPart(t *testing.T, result *bench.Result) {
+	require.Zero(t, result.Coverage.DroppedPartCount, "parts that are gaps although a worker sent them in time")
+}
+
 var lowLatencyPools = map[string]string{
 	"one-core workers": "count: 24, speed: [0.6, 1.4]",
 	"large workers":    "count: 6, slots: 4",
@@ -42,11 +47,12 @@ func TestLowLatencyViewersDoNotStallWhenWorkersFail(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			Test(t, Options{}, func(t *testing.T, c *Cluster) {
-				requirePartPromises(t, c.StartLoad(Load{Scenario: formatLowLatencyScenario(c.seed, 48*time.Second, 0.5, pool, `
+				result := requirePartPromises(t, c.StartLoad(Load{Scenario: formatLowLatencyScenario(c.seed, 48*time.Second, 0.5, pool, `
   {at: 14s, action: kill, target: runners, fraction: 0.17, exit: silent, duration: 3s},
   {at: 21s, action: kill, target: runners, fraction: 0.17, exit: reset, duration: 3s},
   {at: 28s, action: pause, target: runners, fraction: 0.17, duration: 1s},
   {at: 33s, action: pause, target: runners, fraction: 0.17, duration: 9s}`)}))
+				requireNoDroppedPart(t, result)
 			})
 		})
 	}
@@ -67,6 +73,24 @@ func TestLowLatencyViewersDoNotStallThroughSheddingAndItsEnd(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A part is committed with its slowest rendition, so the others' results are only in the owner's memory until then.
+func TestHandoverDropsNoResultOfAPart(t *testing.T) {
+	t.Parallel()
+	if !*runsLargeClusters {
+		t.Skip("needs -large")
+	}
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		r := c.StartLoad(Load{Duration: 40 * time.Second, LowLatencyCount: 11, WorkerCount: 96})
+		for index := 0; time.Until(r.EndTime) > 5*time.Second; index++ {
+			r.RunFault(Drain, c.Servers[index%len(c.Servers)], 3*time.Second)
+			time.Sleep(2 * time.Second)
+		}
+		result := r.RequirePromises()
+		require.Positive(t, result.Coverage.RenditionPartCount)
+		requireNoDroppedPart(t, result)
+	})
 }
 
 // Each server owns some of the channels, and one of them leads etcd.

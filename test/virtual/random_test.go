@@ -54,7 +54,9 @@ func TestRandomFaults(t *testing.T) {
 					r.RunFault(fault, target, time.Duration(random.Int64N(int64([]time.Duration{time.Second, maxFaultDuration}[random.IntN(2)]))))
 					time.Sleep(time.Duration(random.Int64N(int64(maxFaultDuration / 2))))
 				}
-				require.LessOrEqual(t, r.RequirePromises().SourcePublishMsMax, int64(maxSourceMs))
+				result := r.RequirePromises()
+				require.LessOrEqual(t, result.SourcePublishMsMax, int64(maxSourceMs))
+				requireNoDroppedPart(t, result)
 			})
 		})
 	}

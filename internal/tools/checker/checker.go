@@ -9,6 +9,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -46,6 +47,8 @@ const (
 // Options configures a Checker.
 type Options struct {
 	Ladder []history.Rendition // Lowest first.
+	// ReconnectWindow is the cluster's reconnect_window. The default is that of the servers.
+	ReconnectWindow time.Duration
 	// OnOutcome, if set, receives every saved segment, in sequence order for each channel. It is
 	// called concurrently for different channels and must not call the Checker.
 	OnOutcome func(history.SegmentOutcome)
@@ -78,6 +81,7 @@ func New(options Options) (*Checker, error) {
 	if len(options.Ladder) == 0 {
 		return nil, fmt.Errorf("checker Ladder has %d renditions, expected at least 1", len(options.Ladder))
 	}
+	options.ReconnectWindow = cmp.Or(options.ReconnectWindow, defaultReconnectWindow)
 	c := &Checker{options: options, playlistNames: []string{history.SourceName}, seed: maphash.MakeSeed()}
 	for _, rendition := range options.Ladder {
 		if slices.Contains(c.playlistNames, rendition.Name) {
@@ -115,7 +119,7 @@ func (c *Checker) Record(event history.Event) {
 		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)}, workerEvent{start: event.Time, end: event.Time})
 	case history.ResultUpload:
 		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)},
-			workerEvent{isResult: true, hash: event.Hash, partCount: event.PartCount, start: event.Start, end: event.End, status: event.Status})
+			workerEvent{isResult: true, hash: event.Hash, partCount: event.PartCount, start: event.Start, end: event.End, status: event.Status, isLinkImpaired: event.IsLinkImpaired})
 	case history.RecordingList:
 		c.updateChannel(event.Channel, 0, func(ch *channel) { ch.checkRecordings(&event) })
 	case history.ServerFault:

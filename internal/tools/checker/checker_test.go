@@ -384,7 +384,7 @@ func BenchmarkRecord(b *testing.B) {
 }
 
 func TestShortWindowOfASlowPublisher(t *testing.T) {
-	for interval, expectedKinds := range map[time.Duration]string{11 * second: "window_short", 13 * second: ""} {
+	for interval, expectedKinds := range map[time.Duration]string{15 * second: "window_short", 16 * second: ""} { // Five take 78 s at 15.6 s.
 		m := newModel(1, 12)
 		m.windowLength = 5
 		for sequence, s := range m.channels[0] {

@@ -46,6 +46,13 @@ func (f faultList) extendListingLimit(limit time.Duration) time.Duration {
 	return limit
 }
 
+// hasFailure reports whether any server was failed or recovering between start and end.
+func (f faultList) hasFailure(start, end time.Duration) bool {
+	return slices.ContainsFunc(f, func(fault history.ServerFault) bool {
+		return fault.IsFailure() && !f.isHealthy(fault.Server, start, end)
+	})
+}
+
 // isHealthy reports whether the server was neither failed nor recovering from start to end.
 func (f faultList) isHealthy(server string, start, end time.Duration) bool {
 	activeCount := 0

@@ -16,11 +16,12 @@ type jobKey struct {
 
 // workerEvent is a history.JobStart, or with isResult a history.ResultUpload.
 type workerEvent struct {
-	isResult   bool
-	hash       uint64
-	partCount  int
-	start, end time.Duration
-	status     int
+	isResult       bool
+	hash           uint64
+	partCount      int
+	start, end     time.Duration
+	status         int
+	isLinkImpaired bool
 }
 
 func (e workerEvent) isAccepted() bool { return e.status/100 == 2 && !e.isWaiting() }

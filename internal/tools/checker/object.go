@@ -7,8 +7,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
-// minAvailability is how long after its upload a listed object is certainly not yet expired: the
-// shortest window that a playlist may have.
+// minAvailability is how long after the first response that lists it an object is certainly not yet expired: the
+// shortest window that a playlist may have. Objects outlast their entries by 45 s, which covers a slow response.
 const minAvailability = minWindowLength * 4 * time.Second
 
 // object summarizes the fetches of one path.
@@ -68,7 +68,7 @@ func (ch *channel) checkObjects(s *segment) {
 			continue
 		}
 		if o.failure != nil {
-			ch.checkAvailability(s, index, o, s.upload.firstStart, s.entries[index].listedAt)
+			ch.checkAvailability(s, index, o, s.entries[index].listedAt)
 		}
 		if o.isRead && (index == sourceIndex || !s.hasVariantParts) {
 			ch.stripe.coverage.ObjectCount++
@@ -77,10 +77,10 @@ func (ch *channel) checkObjects(s *segment) {
 	}
 }
 
-func (ch *channel) checkAvailability(s *segment, index int, o *object, uploadStart, listedAt time.Duration) {
-	if denial := o.failure.denial; denial != nil && denial.End < uploadStart+minAvailability {
+func (ch *channel) checkAvailability(s *segment, index int, o *object, listedAt time.Duration) {
+	if denial := o.failure.denial; denial != nil && denial.End < listedAt+minAvailability {
 		ch.reportViolation(objectMissing, index, s.sequence, denial.End,
-			"%s answered %d for %s, which was uploaded from %v and listed by %v", denial.Server, denial.Status, denial.Path, uploadStart, listedAt)
+			"%s answered %d for %s, which was listed at %v", denial.Server, denial.Status, denial.Path, listedAt)
 	} else if !o.isRead && o.failure.latestStart-o.failure.firstEnd > promiseLimit {
 		ch.reportViolation(objectUnread, index, s.sequence, o.failure.latestStart,
 			"healthy servers failed every fetch from %v to %v", o.failure.firstEnd, o.failure.latestStart)

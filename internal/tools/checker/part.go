@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -159,6 +160,7 @@ func (ch *channel) addParts(index int, parsed *parsedPlaylist, response *history
 	}
 	if parsed.partTarget > 0 { // A playlist that has lost its parts has a longer hold-back.
 		p.partHoldBack = max(p.partHoldBack, parsed.partHoldBack)
+		p.minPartHoldBack = min(cmp.Or(p.minPartHoldBack, parsed.partHoldBack), parsed.partHoldBack)
 	}
 	isStale := func(position partPosition, newest *newestPart) bool {
 		if response.IsCached || !position.isBefore(newest.partPosition) || newest.count == 0 && !response.IsVariant || newest.knownAt >= response.Start {
@@ -253,7 +255,7 @@ func (ch *channel) checkParts(s *segment) {
 		}
 		o := ch.objects[part.pathHash]
 		if o != nil && o.failure != nil {
-			ch.checkAvailability(s, sourceIndex, o, uploaded.firstStarts[index], part.listedAt)
+			ch.checkAvailability(s, sourceIndex, o, part.listedAt)
 		}
 		if (part.duration-expected.Duration).Abs() > durationTolerance || o != nil && o.isRead && (o.hash != expected.Hash || o.size != expected.Size) {
 			ch.reportViolation(sourceBytes, sourceIndex, s.sequence, part.listedAt, "part %d has another duration or other bytes than that of %s", index, s.describeUpload())

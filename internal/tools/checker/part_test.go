@@ -89,6 +89,7 @@ func TestHistoriesWithParts(t *testing.T) {
 		{name: "no part target", expectedKinds: "playlist_syntax", edit: replaceText(7, "#EXT-X-PART-INF", "#OTHER")},
 		{name: "other bytes", expectedKinds: "source_bytes", edit: editFetch("1.2.ts", func(f *history.ObjectFetch) { f.Hash++ })},
 		{name: "listed part is not found", expectedKinds: "object_missing", edit: editFetch("1.2.ts", func(f *history.ObjectFetch) { f.Status = 404 })},
+		{name: "listed part is gone just before 24 s", expectedKinds: "object_missing", edit: editFetch("1.2.ts", func(f *history.ObjectFetch) { f.Status, f.End = 404, 31200*millisecond })},
 		{name: "listed after 8 s", expectedKinds: "source_late", edit: editEvents(func(u *history.Upload) {
 			if u.Hash == 111 {
 				u.Start, u.BodyEnd = second, second

@@ -18,8 +18,8 @@ const (
 	maxPollingBreak = time.Second
 	// offlineDelay is the least time after its last source segment at which a channel may be offline.
 	offlineDelay = 12 * time.Second
-	// minOutdatedAge is the least age at which a segment of a slow publisher leaves even a short window.
-	minOutdatedAge = offlineDelay + 48*time.Second
+	// A segment of a slow publisher leaves even a short window at an age of reconnect_window + outdatedDelay.
+	outdatedDelay, defaultReconnectWindow = 48 * time.Second, 30 * time.Second
 )
 
 // playlistState summarizes the responses for one playlist, in both views and from all servers.
@@ -37,9 +37,10 @@ type playlistState struct {
 	// listedPart is the end of the longest response, and savedPart that of the newest acknowledged parts.
 	listedPart, savedPart newestPart
 	// variantPart is listedPart for the responses with IsVariant, and filledPart for the others of source/filled.m3u8.
-	variantPart  newestPart
-	filledPart   newestPart
-	partHoldBack time.Duration
+	variantPart newestPart
+	filledPart  newestPart
+	// The largest and the least PART-HOLD-BACK. Each window has one.
+	partHoldBack, minPartHoldBack time.Duration
 }
 
 func (ch *channel) addResponse(index int, response *history.PlaylistResponse) {
@@ -245,7 +246,8 @@ func (ch *channel) addWindowLength(parsed *parsedPlaylist, response *history.Pla
 
 // checkWindow allows a short window only from the start of a broadcast, after an ended playlist, or after an outdated segment.
 func (ch *channel) checkWindow(s *segment) {
-	if previous := ch.segments[s.sequence-1]; previous != nil && previous.upload != nil && s.shortWindowAt >= previous.upload.firstStart+minOutdatedAge {
+	outdatedAge := ch.checker.options.ReconnectWindow + outdatedDelay
+	if previous := ch.segments[s.sequence-1]; previous != nil && previous.upload != nil && s.shortWindowAt >= previous.upload.firstStart+outdatedAge {
 		return
 	}
 	if s.shortWindowAt != 0 && s.upload.index != 0 && s.sequence != ch.playlists[sourceIndex].endedBelow {

@@ -51,6 +51,9 @@ func (ch *channel) checkVariantParts(s *segment) {
 				ch.checkOwnPart(s, index, parts[index], partIndex)
 			} else if part.supplier != unknownSupplier {
 				ch.checkPartFallback(s, index, parts, partIndex)
+				if ch.isPartDropped(s, index, parts[index], partIndex, uploaded) {
+					ch.stripe.coverage.DroppedPartCount++
+				}
 			}
 		}
 	}
@@ -74,7 +77,7 @@ func (ch *channel) identifyParts(s *segment, index int, uploaded *uploadedParts)
 		}
 		o := ch.objects[part.pathHash]
 		if o != nil && o.failure != nil {
-			ch.checkAvailability(s, index, o, uploaded.firstStarts[partIndex], part.listedAt)
+			ch.checkAvailability(s, index, o, part.listedAt)
 		}
 		if o == nil || !o.isRead {
 			continue

@@ -125,6 +125,7 @@ type ResultUpload struct {
 	PartCount          int    // Unless it is 0, the upload is the part before this index, which gets no answer.
 	Start, End         time.Duration
 	Status             int
+	IsLinkImpaired     bool // The scenario may delay or discard the part on its way to the server.
 }
 
 // ViewerStall is a period in which a modelled viewer's buffer was empty.

@@ -88,6 +88,8 @@ type Coverage struct {
 	// RenditionPartCount counts the parts of renditions whose bytes were checked, and GapPartCount those that had missed their deadline.
 	RenditionPartCount int64 `json:"rendition_parts_checked"`
 	GapPartCount       int64 `json:"rendition_parts_missed"`
+	// DroppedPartCount counts the missed parts that a worker had sent in time, while no fault was recorded.
+	DroppedPartCount int64 `json:"rendition_parts_dropped"`
 	// RecordedCount counts the saved segments that were looked for in recordings.
 	RecordedCount  int64 `json:"recorded_segments_checked,omitempty"`
 	ViolationCount int64 `json:"violations"`
@@ -108,6 +110,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.PartCount += other.PartCount
 	c.RenditionPartCount += other.RenditionPartCount
 	c.GapPartCount += other.GapPartCount
+	c.DroppedPartCount += other.DroppedPartCount
 	c.ViolationCount += other.ViolationCount
 	c.InconclusiveCount += other.InconclusiveCount
 }

@@ -25,10 +25,11 @@ type Options struct {
 
 // Accumulator sums outcomes and events. It is safe for concurrent use.
 type Accumulator struct {
-	mutex           sync.Mutex
-	totals          *Totals
-	latestByChannel map[string]*history.SegmentOutcome
-	ownerFailures   map[string][]time.Duration // By channel.
+	mutex            sync.Mutex
+	totals           *Totals
+	latestByChannel  map[string]*history.SegmentOutcome
+	ownerFailures    map[string][]time.Duration // By channel.
+	delegateFailures map[string][]time.Duration
 	// playbacks holds, by channel, those of the segments that have no outcome yet.
 	playbacks map[string][]history.ViewerPlayback
 }
@@ -41,8 +42,8 @@ func NewAccumulator(options Options) (*Accumulator, error) {
 	return &Accumulator{
 		totals:          newTotals(options.RenditionNames, options.Duration),
 		latestByChannel: map[string]*history.SegmentOutcome{},
-		ownerFailures:   map[string][]time.Duration{},
-		playbacks:       map[string][]history.ViewerPlayback{},
+		ownerFailures:   map[string][]time.Duration{}, delegateFailures: map[string][]time.Duration{},
+		playbacks: map[string][]history.ViewerPlayback{},
 	}, nil
 }
 
@@ -88,10 +89,23 @@ func (a *Accumulator) AddOwnerFailure(channel string, at time.Duration) {
 	a.ownerFailures[channel] = append(a.ownerFailures[channel], at)
 }
 
-func (a *Accumulator) hasLowestGapWithoutOwnerFailure(outcome *history.SegmentOutcome) bool {
+// AddDelegateFailure records that the server that has the workers for the owner of a low-latency channel fails at the given time.
+func (a *Accumulator) AddDelegateFailure(channel string, at time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.delegateFailures[channel] = append(a.delegateFailures[channel], at)
+}
+
+func (a *Accumulator) countLowestGap(outcome *history.SegmentOutcome) {
 	isConcurrent := func(at time.Duration) bool { return (outcome.SavedAt - at).Abs() <= ownerFailureWindow }
-	return len(outcome.Entries) > 0 && (outcome.Entries[0].State == history.Missed || outcome.Entries[0].State == history.Shed) &&
-		!slices.ContainsFunc(a.ownerFailures[outcome.Channel], isConcurrent)
+	switch {
+	case len(outcome.Entries) == 0 || outcome.Entries[0].State != history.Missed && outcome.Entries[0].State != history.Shed:
+	case slices.ContainsFunc(a.ownerFailures[outcome.Channel], isConcurrent):
+	case slices.ContainsFunc(a.delegateFailures[outcome.Channel], isConcurrent):
+		a.totals.DelegateGapCount++
+	default:
+		a.totals.LowestGapCount++
+	}
 }
 
 // AddOutcome adds one source segment. The segments of a channel are added in sequence order. It
@@ -110,9 +124,7 @@ func (a *Accumulator) AddOutcome(outcome history.SegmentOutcome) {
 	a.addViewerDelays(&outcome)
 	if index := int(outcome.SavedAt / time.Second); index >= 0 && index < len(a.totals.Seconds) {
 		a.totals.Seconds[index].addOutcome(previous, &outcome)
-		if a.hasLowestGapWithoutOwnerFailure(&outcome) {
-			a.totals.LowestGapCount++
-		}
+		a.countLowestGap(&outcome)
 	}
 	outcome.Entries = append(previous.Entries[:0], outcome.Entries...)
 	*previous = outcome

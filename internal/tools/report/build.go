@@ -135,6 +135,7 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		ResultListingMsP99:     totals.ResultListing.findQuantile(0.99),
 		ResultListingMsMax:     totals.ResultListing.findQuantile(1),
 		LowestGapCount:         totals.LowestGapCount,
+		DelegateGapCount:       totals.DelegateGapCount,
 		ViewerDelayMsP50:       totals.ViewerDelay.findQuantile(0.5),
 		ViewerDelayMsP99:       totals.ViewerDelay.findQuantile(0.99),
 		StallSeconds:           totals.StallSeconds,

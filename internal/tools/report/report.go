@@ -67,6 +67,7 @@ type ClusterFigures struct {
 	ViewerDelayMsP50       int64   `json:"viewer_delay_ms_p50"`
 	ViewerDelayMsP99       int64   `json:"viewer_delay_ms_p99"`
 	LowestGapCount         int64   `json:"lowest_gaps_without_owner_failure"`
+	DelegateGapCount       int64   `json:"lowest_gaps_at_delegate_failure"`
 	SaturatedSeconds       int     `json:"saturated_seconds"`
 	StorageWritesPerSecond float64 `json:"storage_writes_per_second"`
 	ServerCPUMsPerSegment  float64 `json:"server_cpu_ms_per_segment"`

@@ -131,6 +131,16 @@ func TestRunShorterThanWarmUp(t *testing.T) {
 	require.ErrorContains(t, a.GetTotals().Merge(addChannel(t, "a", nil)), "duration")
 }
 
+func TestLowestGapsAtAFailureOfTheDelegateAreCountedApart(t *testing.T) {
+	a, err := NewAccumulator(Options{RenditionNames: []string{"low"}, Duration: time.Minute})
+	require.NoError(t, err)
+	a.AddDelegateFailure("c", 20*time.Second)
+	for index, savedAt := range []time.Duration{15 * time.Second, 25 * time.Second, 40 * time.Second} {
+		a.AddOutcome(history.SegmentOutcome{Channel: "c", Sequence: int64(index), SavedAt: savedAt, Entries: []history.EntryOutcome{{State: history.Missed}}})
+	}
+	require.Equal(t, []int64{2, 1}, []int64{a.GetTotals().DelegateGapCount, a.GetTotals().LowestGapCount})
+}
+
 func TestLowestGapsExcludeOwnerFailures(t *testing.T) {
 	a, err := NewAccumulator(Options{RenditionNames: []string{"low"}, Duration: time.Minute})
 	require.NoError(t, err)

@@ -75,6 +75,7 @@ type Totals struct {
 	StallSeconds      float64
 	Stalls            []Stall
 	LowestGapCount    int64 // Gaps of the lowest rendition, except around a failure of the channel's owner.
+	DelegateGapCount  int64 // Those that LowestGapCount omits, because a low-latency channel's workers lost their server.
 
 	UploadAttemptCount int64
 	FailedUploadCounts map[int]int64 // By status.
@@ -124,6 +125,7 @@ func (t *Totals) Merge(part *Totals) error {
 	t.StallSeconds += part.StallSeconds
 	t.addStalls(part.Stalls...)
 	t.LowestGapCount += part.LowestGapCount
+	t.DelegateGapCount += part.DelegateGapCount
 	t.UploadAttemptCount += part.UploadAttemptCount
 	t.WorkerFaults = append(t.WorkerFaults, part.WorkerFaults...)
 	// Every part records every fault.

@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
@@ -29,6 +31,21 @@ func (r *faultRecord) observeUpload(upload worker.Upload) {
 	if r.options.OnUpload != nil {
 		r.options.OnUpload(upload)
 	}
+}
+
+func (r *faultRecord) observePartUpload(upload worker.PartUpload) {
+	if r.options.OnPartUpload != nil {
+		r.options.OnPartUpload(upload, isLinkImpaired(r.planned, r.options.Clock.Convert(upload.Time)))
+	}
+}
+
+// isLinkImpaired reports whether the plan can keep a part that w sends at sendTime from its server, or has ended its lease.
+func isLinkImpaired(w *scenario.Worker, sendTime time.Duration) bool {
+	const maxTransferTime, minLinkRate = 100 * time.Millisecond, 1e9
+	isNear := func(change scenario.SpeedChange) bool {
+		return change.IsPause() && change.Start <= sendTime+maxTransferTime && sendTime-media.TargetDuration <= change.End
+	}
+	return w.LinkRate < minLinkRate || w.RoundTrip > maxTransferTime || w.GetStopTime() <= sendTime+maxTransferTime || slices.ContainsFunc(w.Changes, isNear)
 }
 
 func (r *faultRecord) observeRefusal() { r.removedAt.CompareAndSwap(0, int64(r.options.Clock.Now())) }

@@ -40,7 +40,7 @@ type Options struct {
 	// The callbacks are called concurrently, and must not block.
 	OnAssignment func(worker.Assignment)
 	OnUpload     func(worker.Upload)
-	OnPartUpload func(worker.PartUpload)
+	OnPartUpload func(upload worker.PartUpload, isLinkImpaired bool)
 	OnPhase      func(phase report.Phase, server string, duration time.Duration) // Optional.
 	// OnError receives the error of a worker that stopped before its planned exit.
 	OnError func(error)
@@ -115,7 +115,7 @@ func (f *Fleet) runWorker(ctx context.Context, planned *scenario.Worker, onJoin 
 	w, err := worker.New(worker.Options{
 		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig,
 		Name: options.NamePrefix + planned.Name, Slots: planned.Slots, DialContext: network.DialContext,
-		OnAssignment: options.OnAssignment, OnUpload: fault.observeUpload, OnPartUpload: options.OnPartUpload, OnRefusal: fault.observeRefusal,
+		OnAssignment: options.OnAssignment, OnUpload: fault.observeUpload, OnPartUpload: fault.observePartUpload, OnRefusal: fault.observeRefusal,
 		OnFetch: func(duration time.Duration) { options.OnPhase(report.PhaseFetch, "", duration) },
 		NewEncoder: func(settings encoder.Settings) (encoder.Encoder, error) {
 			if settings.Kind != encoder.KindSynthetic {

@@ -63,13 +63,13 @@ func (l *activityLog) addAssignment(assignment worker.Assignment) {
 	}
 }
 
-func (l *activityLog) addUpload(upload worker.Upload) { l.addResultUpload(upload, 0) }
+func (l *activityLog) addUpload(upload worker.Upload) { l.addResultUpload(upload, 0, false) }
 
-func (l *activityLog) addPartUpload(upload worker.PartUpload) {
-	l.addResultUpload(worker.Upload{Job: upload.Job, Checksum: upload.Checksum, Start: upload.Time, End: upload.Time}, upload.Index+1)
+func (l *activityLog) addPartUpload(upload worker.PartUpload, isLinkImpaired bool) {
+	l.addResultUpload(worker.Upload{Job: upload.Job, Checksum: upload.Checksum, Start: upload.Time, End: upload.Time}, upload.Index+1, isLinkImpaired)
 }
 
-func (l *activityLog) addResultUpload(upload worker.Upload, partCount int) {
+func (l *activityLog) addResultUpload(upload worker.Upload, partCount int, isLinkImpaired bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if location, isKnown := l.directory[upload.Job.Channel]; isKnown {
@@ -77,6 +77,7 @@ func (l *activityLog) addResultUpload(upload worker.Upload, partCount int) {
 		events.ResultUploads = append(events.ResultUploads, history.ResultUpload{
 			Channel: location.Name, Rendition: l.assignment.Ladder[upload.Job.Rendition].Name, Sequence: upload.Job.Sequence,
 			Hash: upload.Checksum, PartCount: partCount, Start: l.clock.Convert(upload.Start), End: l.clock.Convert(upload.End), Status: upload.Status,
+			IsLinkImpaired: isLinkImpaired,
 		})
 	}
 }

@@ -47,6 +47,18 @@ func (p *Part) callAdmin(call func(*admin.Client) error) error {
 	return call(client)
 }
 
+// fetchReconnectWindow returns 0 if the cluster does not state it, as releases before 0.4.0 do not.
+func (p *Part) fetchReconnectWindow() (window time.Duration) {
+	_ = p.callAdmin(func(client *admin.Client) error { // Any other cause also fails createChannels.
+		settings, err := client.GetSettings(p.ctx)
+		if err == nil {
+			window, err = time.ParseDuration(fmt.Sprint(settings["reconnect_window"]))
+		}
+		return err
+	})
+	return window
+}
+
 func (p *Part) visitChannels(ctx context.Context, visit func(context.Context, *admin.Client, *liveChannel) error) error {
 	return p.callAdmin(func(client *admin.Client) error {
 		group, ctx := errgroup.WithContext(ctx)
@@ -110,8 +122,8 @@ func (p *Part) deleteChannels(ctx context.Context) error {
 	})
 }
 
-// markOwnedChannels tells the report which channels are about to lose their owner. A low-latency channel also depends on
-// the server that has the workers for its owner: those rejoin later than a part's deadline allows.
+// markOwnedChannels tells the report which channels are about to lose their owner, and which low-latency ones the
+// server that has the workers for their owner.
 func (p *Part) markOwnedChannels(faults []history.ServerFault) error {
 	if !slices.ContainsFunc(faults, history.ServerFault.IsFailure) {
 		return nil
@@ -129,9 +141,12 @@ func (p *Part) markOwnedChannels(faults []history.ServerFault) error {
 		hasWorkers := slices.ContainsFunc(status.Servers, func(server admin.ServerStatus) bool { return isFailing(server) && server.WorkerCount > 0 })
 		for _, server := range status.Servers {
 			for _, c := range p.channels {
-				losesWorkers := c.planned.HasLowLatency && hasWorkers && server.WorkerCount == 0
-				if (isFailing(server) || losesWorkers) && slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)) {
+				switch {
+				case !slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)):
+				case isFailing(server):
 					p.accumulator.AddOwnerFailure(c.name, p.clock.Now())
+				case c.planned.HasLowLatency && hasWorkers && server.WorkerCount == 0:
+					p.accumulator.AddDelegateFailure(c.name, p.clock.Now())
 				}
 			}
 		}

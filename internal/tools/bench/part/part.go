@@ -137,7 +137,7 @@ func (p *Part) openRecorders() (err error) {
 	if p.accumulator, err = report.NewAccumulator(report.Options{RenditionNames: names, Duration: p.plan.Duration}); err != nil {
 		return err
 	}
-	if p.checker, err = checker.New(checker.Options{Ladder: ladder, OnOutcome: p.accumulator.AddOutcome}); err != nil {
+	if p.checker, err = checker.New(checker.Options{Ladder: ladder, ReconnectWindow: p.fetchReconnectWindow(), OnOutcome: p.accumulator.AddOutcome}); err != nil {
 		return err
 	}
 	p.recorder = history.Recorders{p.checker, p.accumulator, &p.activity}
