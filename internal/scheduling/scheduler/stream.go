@@ -204,8 +204,10 @@ func (s *Scheduler) reviewStreamEnd(st *stream) {
 	} else if s.now-st.worker.relievedAt > job.PartResultTimeout {
 		timing.partTime = max(timing.partTime, min(st.partTime, time.Duration(float64(st.busyTime)*f.getPartDuration().Seconds()/st.deliveredDuration.Seconds())))
 	}
+	// Without the others, the lowest rendition catches up even on a busy worker, from which it may take the slots.
+	sharesLowest := st.needed.Contains(0) && st.needed != job.LowestRendition
 	switch endIndex, _ := timing.selectEnd(rest); {
-	case !timing.hasSpareWorkers:
+	case !timing.hasSpareWorkers && !sharesLowest:
 	case st.needed.Contains(0) && st.countBacklog() > 0 && s.now+timing.partTime+s.tuning.DeadlineMargin > f.getCutoff(st.nextIndex, st.needed):
 		s.loseStream(st)
 	case max(endIndex, st.nextIndex+1) < st.EndIndex:

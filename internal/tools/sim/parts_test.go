@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -84,4 +85,19 @@ viewers: {count: 40000}
 `)
 	require.Positive(t, result.Renditions["160p30"].Missed)
 	require.Greater(t, result.CapacityShare, 0.85)
+}
+
+// At a cold start the workers' speeds are assumed, so streams get too few threads. See journal/bugs/slow-stream-keeps-the-lowest-rendition.md.
+func TestSlowStreamInASmallPoolReleasesItsLowestRendition(t *testing.T) {
+	t.Parallel()
+	for seed := range 100 {
+		result := runScenarioText(t, fmt.Sprintf(`
+duration: 40s
+seed: %d
+load: 0.7
+channels: [{name: streams, count: 4, latency_mode: low}, {name: others, count: 2}]
+workers: [{name: runners, count: 6, slots: 4}]
+`, seed+1))
+		require.Empty(t, result.ListGapSeconds("160p30"), "seed %d", seed+1)
+	}
 }
