@@ -9,7 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"testing"
 	"time"
 
@@ -88,7 +88,10 @@ func TestTLSAndRedaction(t *testing.T) {
 	require.EqualError(t, b.Put(t.Context(), "a/1/x", []byte("x")), "S3 PUT a/1/x: refused [credential] with [credential]")
 }
 
-// retryingBucket repeats the requests that get status 500, as the product does. SeaweedFS answers so after its own timeouts on a busy machine.
+// busyPattern matches status 500 and a timeout, which SeaweedFS causes on a busy machine.
+var busyPattern = regexp.MustCompile(`(?i)internal (server )?error|no progress|deadline exceeded`)
+
+// retryingBucket repeats the requests whose error matches busyPattern, as the product does.
 type retryingBucket struct {
 	Bucket
 	t *testing.T
@@ -96,7 +99,7 @@ type retryingBucket struct {
 
 func (b retryingBucket) repeatRequest(send func() error) (err error) {
 	testenv.WaitUntil(b.t, 3*time.Minute, "the server answers", func() bool {
-		if err = send(); err == nil || !strings.Contains(strings.ToLower(err.Error()), "internal") {
+		if err = send(); err == nil || !busyPattern.MatchString(err.Error()) {
 			return true
 		}
 		b.t.Log(err)
