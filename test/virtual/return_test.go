@@ -42,7 +42,7 @@ func TestBriefStopOfAllLinksBetweenServersBreaksNoPromise(t *testing.T) {
 	for _, duration := range []time.Duration{300 * time.Millisecond, 560 * time.Millisecond, 900 * time.Millisecond} {
 		t.Run(fmt.Sprint(duration), func(t *testing.T) {
 			t.Parallel()
-			Test(t, Options{ServerCount: 4}, func(t *testing.T, c *Cluster) {
+			Test(t, Options{ServerCount: 4}, func(_ *testing.T, c *Cluster) {
 				r := c.StartLoad(Load{Duration: 30 * time.Second})
 				var rules []nettest.Rule
 				for _, from := range c.Servers {
