@@ -11,7 +11,7 @@
 
 **Without the marker,** a server creates it in three cases:
 
-- Most of the nine newest ready items that are not in the spool have their first page in the bucket. That recognizes an archive of 0.4.0, and one whose marker was deleted. One page would not do: 0.4.0 may have left some beneath the mount point.
+- No marker is recorded, and most of the nine newest ready items that are not in the spool have their first page in the bucket. That recognizes an archive of 0.4.0. A recorded marker [is never created again](bugs/moved-marker-is-created-again.md). One page would not do: 0.4.0 may have left some beneath the mount point.
 - No marker is recorded, and none of those items lacks its page.
 - The catalog is empty, and the process has just started with another `archive.url` than the recorded one. Only a process that has never found a marker may do that, so two URLs do not alternate during a rolling restart.
 

@@ -30,7 +30,7 @@ The viewers' median delay was 14.05 s in all six.
 | 301 | 1283c249 | Failed, while the hypervisor withheld CPU time, as did [the runs beside it](cost-per-request.md). |
 | 601 to 605 | d19ac685 | **All failed and are invalid:** 1,650 to 91,786 violations, and stalls. The hypervisor withheld 8 to 15 of the 32 vCPUs, and the load tool was up to 8.5 s late. They are not traced beyond that. |
 
-So five new seeds have no valid run here. [The simulator](scenario-search.md) has over half of its untuned seeds below 0.95.
+[Later runs](#on-aa0f67af) of those seeds were valid. [The simulator](scenario-search.md) has over half of its untuned seeds below 0.95.
 
 ## CPU time per segment
 

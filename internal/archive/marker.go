@@ -147,9 +147,11 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 		return "", fmt.Errorf("%w: %w", errNoMetadata, err)
 	}
 	items := s.marker.catalog.ListAll()
-	archivedCount, missingCount, err := s.sampleItems(ctx, items)
-	if err == nil && record.key == "" && archivedCount+missingCount == 0 {
-		archivedCount, missingCount, err = s.sampleFirstSources(ctx, items)
+	var archivedCount, missingCount int
+	if record.key == "" { // A recorded marker may be absent because the operator is moving the archive.
+		if archivedCount, missingCount, err = s.sampleItems(ctx, items); err == nil && archivedCount+missingCount == 0 {
+			archivedCount, missingCount, err = s.sampleFirstSources(ctx, items)
+		}
 	}
 	switch {
 	case err != nil:
@@ -162,7 +164,7 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 		return "", checkErr
 	default:
 		return "", fmt.Errorf("%w: %s lacks the file %s. Mount the archive or correct archive.url; "+
-			"to use this location without the earlier recordings, create that file", errWrongArchive, s.marker.url, key)
+			"to use this location as it is, create that file", errWrongArchive, s.marker.url, key)
 	}
 	return key, s.putSmallFile(ctx, key, markerContent)
 }

@@ -79,6 +79,21 @@ func TestArchiveWithoutAMarkerIsRecognizedByItsFiles(t *testing.T) {
 	require.NoError(t, s.verifyArchive(t.Context()))
 }
 
+func TestMovedMarkerIsNotCreatedAgainBesideTheFiles(t *testing.T) {
+	f := newFixture(t)
+	f.addUnmarkedItem()
+	running := f.startStorage(f.directory)
+	require.NoError(t, running.verifyArchive(t.Context()))
+	path := filepath.Join(f.directory, *running.marker.verifiedKey.Load())
+	require.NoError(t, os.Remove(path))
+	for _, s := range []*storage{running, f.startStorage(f.directory)} {
+		require.ErrorIs(t, s.verifyArchive(t.Context()), errWrongArchive)
+		require.Error(t, s.putFile(t.Context(), testKey, []byte("segment"), putMode{}), "the fixture's spool has no room")
+	}
+	require.NoFileExists(t, path)
+	require.NoFileExists(t, filepath.Join(f.directory, testKey))
+}
+
 func TestArchiveURLChangesOnlyWithoutItemsOrWithTheMarker(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.startStorage("").verifyArchive(t.Context()), "the cluster has no archive")
