@@ -112,6 +112,8 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [players](players.md): what real players did
 - [viewer-delay](viewer-delay.md): the hold-back, the proxies' timeouts and the measured delays with parts
 - [origin-throughput](origin-throughput.md): playlists per core
+- [hot-channels](hot-channels.md): shared calls to the owner, and a hot channel's rank in the request queue
+- [response-memory](response-memory.md): limits on what responses hold, and content that is generated once
 - [edge-timeouts](edge-timeouts.md): wait limits, whole segments and routing by holder
 - [edge-cache](edge-cache.md): an nginx edge that never goes backward
 - [signed-media](signed-media.md): what was saved for members stays signed in a public channel

@@ -554,3 +554,9 @@ Former expected failures, changed by their fixes' author. No second reader has s
 | `TestShortSegmentsStallNoViewerAtAGap` | Stricter: it must pass, for nine durations, three patterns of gaps, and the source too. |
 | `STALLS=underruns` | Replaced by [a measurement of CPU delays](real-time-suites.md). CI is stricter. `make test-players` omits a browser's step inside its buffer that such a delay explains. |
 | `long-reconnect-gop60-low` | Restored, with the expected failures of [video.js and Shaka](bugs/players-on-low-latency-channels.md). |
+
+## The memory of responses
+
+`TestSlowViewersOfALongRecordingStayWithinTheMemoryLimit` could not pass: the simulated network has no receive window, so it measured the clients' queues, and it ran beside other tests.
+Its viewers now stall through HTTP/2's flow control, and it runs alone. It also requires status 200, and a quarter of the former memory. It fails without [the fix](response-memory.md).
+`TestStalledTransfersHoldBoundedMemoryAndGiveWay` and the origin's fixtures follow new signatures, with the same workloads and assertions.

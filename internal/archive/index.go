@@ -99,6 +99,14 @@ func newMissingItemError(id recording.ID) error {
 }
 
 func (s *Service) readPlaylist(ctx context.Context, x *index) (*recording.Playlist, error) {
+	pages, err := s.readPages(ctx, x)
+	if err != nil {
+		return nil, err
+	}
+	return x.buildPlaylist(pages), nil
+}
+
+func (s *Service) readPages(ctx context.Context, x *index) ([]*recording.Page, error) {
 	pages := make([]*recording.Page, len(x.Pages))
 	var group errgroup.Group
 	group.SetLimit(maxParallelFiles)
@@ -108,9 +116,18 @@ func (s *Service) readPlaylist(ctx context.Context, x *index) (*recording.Playli
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
+	err := group.Wait()
+	return pages, err
+}
+
+// formatListingKey returns equal strings only for indexes from which buildPlaylist makes equal playlists.
+func (x *index) formatListingKey() string {
+	listing := recording.Recording{FirstSequence: x.FirstSequence, Date: x.Date, Variants: x.Variants, Pages: x.Pages, Pending: x.Pending}
+	return fmt.Sprintf("%s %x %t ", x.item.ID, object.ComputeChecksum(wire.Append(nil, wire.LatestVersion, &listing)), x.isEnded())
+}
+
+// buildPlaylist takes the result of readPages.
+func (x *index) buildPlaylist(pages []*recording.Page) *recording.Playlist {
 	playlist := &recording.Playlist{
 		FirstSequence: x.FirstSequence, Date: x.Date, Variants: x.Variants, IsEnded: x.isEnded(),
 		Entries: make([]recording.Entry, 0, x.GetNextSequence()-x.FirstSequence),
@@ -123,7 +140,7 @@ func (s *Service) readPlaylist(ctx context.Context, x *index) (*recording.Playli
 	for _, segment := range x.Pending {
 		playlist.Entries = append(playlist.Entries, segment.Entry)
 	}
-	return playlist, nil
+	return playlist
 }
 
 // findEntry returns nil for a sequence number outside the item.

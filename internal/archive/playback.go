@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +18,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
-const segmentType = "video/mp2t"
+const (
+	segmentType = "video/mp2t"
+	// renderingBytesPerEntry covers an entry in its page, its copy in a recording.Playlist, and its text.
+	renderingBytesPerEntry = 256
+)
 
 func formatURL(item *catalog.Item, fileName string) string {
 	return hls.FormatRecordingURL(item.ChannelName, item.ID.String(), fileName)
@@ -51,20 +54,41 @@ func (s *Service) openViewerFile(ctx context.Context, target *channel.Channel, p
 	case path != hls.MultivariantFileName && (!isPlaylist || window != 0 || view > timeline.ViewFilled):
 		return file, fmt.Errorf("%w: %s has no file %.80q", ErrNotFound, id, path)
 	}
-	playlist, err := s.waitForPlaylist(ctx, item)
-	switch {
-	case err != nil:
+	x, err := s.waitForListedIndex(ctx, item)
+	if err != nil {
 		return file, err
-	case path == hls.MultivariantFileName:
-		return origin.ArchivedFile{Playlist: playlist.RenderMultivariant("", omitsAudio)}, nil
-	case !playlist.HasTrack(directory):
-		return file, fmt.Errorf("%w: %s has no rendition %.40q", ErrNotFound, id, directory)
 	}
-	return origin.ArchivedFile{Playlist: playlist.RenderMedia(directory, view)}, nil
+	file.Generator = s.newPlaylistGenerator(x, fmt.Sprint(path, " ", omitsAudio), func(playlist *recording.Playlist) ([]byte, error) {
+		switch {
+		case path == hls.MultivariantFileName:
+			return playlist.RenderMultivariant("", omitsAudio), nil
+		case !playlist.HasTrack(directory):
+			return nil, convertViewerError(fmt.Errorf("%w: %s has no rendition %.40q", ErrNotFound, id, directory))
+		}
+		return playlist.RenderMedia(directory, view), nil
+	})
+	return file, nil
 }
 
-// waitForPlaylist waits for a new recording's first entry, because players give up on an empty playlist.
-func (s *Service) waitForPlaylist(ctx context.Context, item *catalog.Item) (*recording.Playlist, error) {
+// newPlaylistGenerator takes a fileName that identifies render.
+func (s *Service) newPlaylistGenerator(x *index, fileName string, render func(*recording.Playlist) ([]byte, error)) *origin.Generator {
+	return &origin.Generator{
+		Key: x.formatListingKey() + fileName, Size: int(x.GetNextSequence()-x.FirstSequence) * renderingBytesPerEntry,
+		Generate: func(ctx context.Context, waitForCore func() error) ([]byte, error) {
+			pages, err := s.readPages(ctx, x)
+			if err == nil {
+				err = waitForCore()
+			}
+			if err != nil {
+				return nil, convertViewerError(err)
+			}
+			return render(x.buildPlaylist(pages))
+		},
+	}
+}
+
+// waitForListedIndex returns the part that playlists list. It waits for a new recording's first entry, because players give up on an empty playlist.
+func (s *Service) waitForListedIndex(ctx context.Context, item *catalog.Item) (*index, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*timeline.MaxResultTimeout)
 	defer cancel()
 	for {
@@ -73,7 +97,7 @@ func (s *Service) waitForPlaylist(ctx context.Context, item *catalog.Item) (*rec
 			return nil, err
 		}
 		if x.Recording = x.SelectListed(); x.GetNextSequence() > x.FirstSequence {
-			return s.readPlaylist(ctx, x)
+			return x, nil
 		} else if !monotonic.Sleep(ctx, pollInterval) {
 			return nil, fmt.Errorf("recording %s has no stored segment yet", item.ID)
 		}
@@ -115,8 +139,12 @@ func (s *Service) openSegment(ctx context.Context, item *catalog.Item, name stri
 	}
 	key := formatFileKey(item, sequence, trackName)
 	if isAudio {
-		audio, err := s.extractAudio(ctx, x, sequence)
-		return origin.ArchivedFile{Content: memoryFile{bytes.NewReader(audio)}, Size: int64(len(audio)), ContentType: segmentType, Tag: hls.AudioPrefix + formatTag(key)}, err
+		tag := hls.AudioPrefix + formatTag(key)
+		generator := &origin.Generator{Key: tag, Size: 2 * entry.SourceSize, Generate: func(ctx context.Context, waitForCore func() error) ([]byte, error) {
+			audio, err := s.extractAudio(ctx, x, sequence, waitForCore)
+			return audio, convertViewerError(err)
+		}}
+		return origin.ArchivedFile{Generator: generator, ContentType: segmentType, Tag: tag}, nil
 	} else if liveName := x.findLiveName(sequence, trackName); liveName != "" {
 		return origin.ArchivedFile{LiveName: liveName, Tag: formatTag(key), OpenExpired: func() (origin.ArchivedFile, error) {
 			return s.openStoredFile(ctx, key, segmentType)
@@ -125,17 +153,15 @@ func (s *Service) openSegment(ctx context.Context, item *catalog.Item, name stri
 	return s.openStoredFile(ctx, key, segmentType)
 }
 
-// extractAudio reads a whole source, so only a few calls run at once.
-func (s *Service) extractAudio(ctx context.Context, x *index, sequence int64) ([]byte, error) {
-	if err := s.audioSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.audioSlots.Release(1)
+func (s *Service) extractAudio(ctx context.Context, x *index, sequence int64, waitForCore func() error) ([]byte, error) {
 	content, err := s.readMedia(ctx, x, sequence, media.SourceName)
 	if err != nil {
 		return nil, err
 	}
 	defer content.Release()
+	if err := waitForCore(); err != nil {
+		return nil, err
+	}
 	audio, err := mpegts.ExtractAudio(content.Bytes())
 	if err != nil {
 		return nil, fmt.Errorf("%w: audio of the segment: %w", ErrNotFound, err)
@@ -152,7 +178,3 @@ func (s *Service) openStoredFile(ctx context.Context, key, contentType string) (
 	}
 	return origin.ArchivedFile{Content: file, Size: file.size, ContentType: contentType, Tag: formatTag(key)}, nil
 }
-
-type memoryFile struct{ *bytes.Reader }
-
-func (memoryFile) Close() error { return nil }

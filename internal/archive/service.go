@@ -36,7 +36,6 @@ import (
 const (
 	// cachedPageCount pages take about 50 MB if all are full.
 	cachedPageCount = 1024
-	audioSlotCount  = 8
 )
 
 // Errors that the APIs report with a status of their own.
@@ -111,7 +110,6 @@ type Service struct {
 	bans         *lru.Cache[banKey, []recording.WindowRange]
 	evidenceSlot *semaphore.Weighted
 	clipBytes    *semaphore.Weighted
-	audioSlots   *semaphore.Weighted
 
 	recordingCount atomic.Int64
 	offeredPages   sync.Map // The *pageCopy values of this server's recorders, by checksum.
@@ -126,7 +124,6 @@ func New(options Options) (*Service, error) {
 	s := &Service{
 		options: options, catalog: catalog.New(options.Store, options.Format, options.Logger),
 		evidenceSlot: semaphore.NewWeighted(1), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
-		audioSlots: semaphore.NewWeighted(audioSlotCount),
 	}
 	s.pages, _ = lru.New[uint64, *recording.Page](cachedPageCount) // It fails only for a size below 1.
 	s.bans, _ = lru.New[banKey, []recording.WindowRange](cachedBanCount)

@@ -194,7 +194,7 @@ func (s *server) buildHandlers() (err error) {
 		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: func() bool { return s.getSettings().MasterListsGaps },
 		Pacer:          viewerPacer{s.pacer, s.steering},
 		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
-		MaxSegmentBytes: int(s.capacity.bufferBytes / 4),
+		MaxSegmentBytes: int(s.capacity.bufferBytes / 4), MaxHeapBytes: int(s.capacity.heapBytes / 4),
 		// A read before the wait would escape the pacing. Without a wait, it saves a round trip.
 		IsStored: func(ctx context.Context, ref object.Ref) bool {
 			return (s.pacer.IsActive() || s.steering.RefusesViewers()) && s.replica.IsStored(ctx, ref)

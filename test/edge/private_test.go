@@ -66,7 +66,7 @@ func startPrivateSite(t *testing.T, sitePath string, policy channel.PlaybackPoli
 	s.key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	o, err := origin.New(origin.Options{
-		Ladder: media.NewDefaultLadder(), MaxConnections: 100, MaxRequests: 100, MaxSegmentBytes: 1 << 20,
+		Ladder: media.NewDefaultLadder(), MaxConnections: 100, MaxRequests: 100, MaxSegmentBytes: 1 << 20, MaxHeapBytes: 1 << 30,
 		Registry: s, Playlists: s, Objects: s, Pacer: admission.NewPacer(1), Membership: s,
 	})
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 )
+
+// maxUnpacedPlaylistSize is the size above which a playlist waits for the link like a segment.
+const maxUnpacedPlaylistSize = 64 << 10
 
 // Archive has the recordings and clips.
 type Archive interface {
@@ -24,9 +27,11 @@ type Archive interface {
 	CheckAccess(ctx context.Context, target channel.Channel, id string) error
 }
 
-// ArchivedFile has one of Playlist, Content and LiveName.
+// ArchivedFile has one of Playlist, Generator, Content and LiveName.
 type ArchivedFile struct {
-	Playlist []byte
+	Playlist []byte // Only for one of a few hundred bytes.
+	// Generator makes a playlist, or a segment if Tag is set.
+	Generator *Generator
 
 	Content     io.ReadSeekCloser
 	Size        int64
@@ -58,53 +63,66 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 	if (path == hls.RewindFileName || strings.HasSuffix(path, "/"+hls.MultivariantFileName)) && isForChromium(r, timeline.ViewFilled) {
 		omitsAudio, playlistRule = true, privateRule
 	}
-	file, err := o.archive.OpenFile(r.Context(), target, path, omitsAudio)
+	// The reads that find a file take as much memory as its download.
+	download, ctx := newDownload(w, r)
+	defer download.end()
+	if err := download.reserveBuffers(o.archiveTransfers); err != nil {
+		return err
+	}
+	file, err := o.archive.OpenFile(ctx, target, path, omitsAudio)
 	if err == nil && file.LiveName != "" {
+		download.releaseMemory()
 		response, _ := parseSegmentName(file.LiveName, target.ID) // The owner has written it.
 		response.tag = file.Tag
 		if err = o.sendMedia(w, r, response); !errors.Is(err, errNotFound) {
 			return err
+		} else if err = download.reserveBuffers(o.archiveTransfers); err == nil {
+			file, err = file.OpenExpired()
 		}
-		file, err = file.OpenExpired()
+	}
+	if err == nil && file.Generator != nil {
+		err = o.generateFile(ctx, download, &file)
 	}
 	if err != nil {
 		return err
 	} else if file.Content == nil {
-		o.writePlaylist(w, file.Playlist, playlistRule)
+		o.writePlaylist(download, file.Playlist, playlistRule)
 		return nil
 	}
 	defer file.Content.Close()
-	if err := o.options.Pacer.Wait(r.Context(), int(min(file.Size, media.MaxSegmentSize))); err != nil {
+	if err := o.options.Pacer.Wait(ctx, int(min(file.Size, media.MaxSegmentSize))); err != nil {
 		return err
 	}
 	w.Header()["Cache-Control"], w.Header()["Access-Control-Expose-Headers"] = immutableRule, exposedHeaders
-	file.Send(w, r)
+	file.Send(download, r)
 	o.segmentCount.Inc()
 	o.segmentBytes.Add(float64(file.Size))
 	return nil
 }
 
-// Send answers with Content, or with the range of it that r asks for. It holds no memory, so a slow client may take long.
+// generateFile sets the Playlist or the Content of a file with a Generator.
+func (o *Origin) generateFile(ctx context.Context, download *download, file *ArchivedFile) error {
+	data, err := download.holdGenerated(ctx, o.archiveTransfers, o.paceGenerator(*file.Generator, true))
+	if err != nil {
+		return err
+	} else if file.Tag != "" {
+		file.Content, file.Size = memoryFile{bytes.NewReader(data)}, int64(len(data))
+		return nil
+	}
+	if file.Playlist = data; len(data) > maxUnpacedPlaylistSize {
+		return o.options.Pacer.Wait(ctx, len(data))
+	}
+	return nil
+}
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) Close() error { return nil }
+
+// Send answers with Content, or with the range of it that r asks for. A slow client may take long.
 func (f *ArchivedFile) Send(w http.ResponseWriter, r *http.Request) {
-	const minTransferRate = 64 << 10 // Bytes per second.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(segmentWriteTimeout + time.Duration(f.Size/minTransferRate)*time.Second))
 	w.Header().Set("Content-Type", f.ContentType)
 	w.Header().Set("Etag", `"`+f.Tag+`"`)
 	http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, f.Content)
-}
-
-// ReadSegment returns what a viewer gets for the last path element of a segment's URI. isFound is false if that is 404.
-func (o *Origin) ReadSegment(ctx context.Context, id channel.ID, name string) (content *buffer.Buffer, isFound bool, err error) {
-	switch response, isValid := parseSegmentName(name, id); {
-	case !isValid:
-		return nil, false, fmt.Errorf("channel %s has no segment %.80q", id, name)
-	case response.pieces != nil:
-		content, err = o.joinPieces(ctx, response.pieces)
-	default:
-		content, err = o.readSegment(ctx, response.refs, response.needsIDR)
-	}
-	if errors.Is(err, errNotFound) {
-		return nil, false, nil
-	}
-	return content, err == nil, err
 }

@@ -39,7 +39,7 @@ func startLimitedOrigin(t *testing.T, maxRequests int) (o *Origin, recorder *cha
 	b := &backend{view: cluster.View{HasQuorum: true}}
 	recorder = &chargeRecorder{Pacer: admission.NewPacer(1), backend: b, onRead: func() {}}
 	o, err := New(Options{
-		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: maxRequests, MaxSegmentBytes: 15,
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: maxRequests, MaxSegmentBytes: 15, MaxHeapBytes: 1 << 30,
 		Registry: b, Playlists: b, Objects: recorder, Pacer: recorder, Membership: b,
 	})
 	require.NoError(t, err)
@@ -82,7 +82,7 @@ func TestVariantsOfAStoredSegmentRefuseNoViewer(t *testing.T) {
 		o, recorder, mux := startLimitedOrigin(t, 2)
 		status := 0
 		recorder.onRead = func() {
-			if status == 0 && o.transfers.usedBytes+o.joinedTransfers.usedBytes > 0 {
+			if status == 0 && o.transfers.usedBytes+o.generatedTransfers.usedBytes > 0 {
 				status = -1
 				status = fetchStatus(mux, formatRefsPath(storedRef))
 			}
@@ -107,7 +107,7 @@ type refusingPacer struct{ *admission.Pacer }
 
 func (refusingPacer) WaitForArchive(context.Context) error { return context.DeadlineExceeded }
 
-func (refusingPacer) WaitAfterReload(context.Context) error { return context.DeadlineExceeded }
+func (refusingPacer) WaitAfterReload(context.Context, bool) error { return context.DeadlineExceeded }
 
 func TestRecordingsAndWokenReloadsWaitInTheirOwnQueues(t *testing.T) {
 	o, _, mux := startLimitedOrigin(t, 1)

@@ -31,7 +31,7 @@ func TestRequestsForOfflineChannelsDoNotDelayLiveOnes(t *testing.T) {
 		b := &backend{view: cluster.View{HasQuorum: true}}
 		registry := &startingRegistry{backend: b}
 		o, err := New(Options{
-			Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: maxRequests, MaxSegmentBytes: 1,
+			Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: maxRequests, MaxSegmentBytes: 1, MaxHeapBytes: 1 << 30,
 			Registry: registry, Playlists: b, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
 		})
 		require.NoError(t, err)

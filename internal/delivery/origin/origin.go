@@ -55,8 +55,10 @@ type Objects interface {
 // Pacer delays requests while the server lacks CPU time.
 type Pacer interface {
 	Wait(ctx context.Context, responseSize int) error
-	WaitAfterReload(ctx context.Context) error
+	WaitForHotChannel(ctx context.Context) error
+	WaitAfterReload(ctx context.Context, isHot bool) error
 	WaitForArchive(ctx context.Context) error
+	WaitToGenerate(ctx context.Context, size int, isForArchive bool) error
 	WaitWhileOffline(ctx context.Context, isLive func() bool) error
 }
 
@@ -69,6 +71,8 @@ type Options struct {
 	// These limits keep what viewers hold away from publishers and workers. MaxSegmentBytes bounds
 	// the distinct segments that are being sent.
 	MaxConnections, MaxRequests, MaxSegmentBytes int
+	// MaxHeapBytes bounds the responses that are generated for live channels, and again those of recordings and clips.
+	MaxHeapBytes int
 	// IsStored, if set, may verify a ref without a read.
 	IsStored func(context.Context, object.Ref) bool
 
@@ -87,11 +91,13 @@ type Origin struct {
 	connections  socket.Quota
 	requestCount atomic.Int64
 	offline      offlineChannels
+	hot          hotChannels
 	archive      Archive
 	tokens       *playbacktoken.Verifier
-	// Responses that are joined with a preroll share no memory, and have a limit of their own.
-	transfers, joinedTransfers transferSet
-	joins                      chan struct{} // Semaphore.
+	// Each kind of response has a limit of its own, so that it cannot displace the others.
+	transfers, generatedTransfers, archiveTransfers *transferSet
+	// copyJoins is a semaphore of ReadSegment, for which no viewer of a live channel waits.
+	copyJoins chan struct{}
 
 	playlistCount, segmentCount, partCount, thumbnailCount, scopeCount, segmentBytes prometheus.Counter
 	errorCounts                                                                      *prometheus.CounterVec
@@ -102,25 +108,28 @@ func New(options Options) (*Origin, error) {
 	if options.Ladder.FindIndex(hls.SegmentDirectory) >= 0 {
 		return nil, fmt.Errorf("ladder name %q is reserved for segment URIs", hls.SegmentDirectory)
 	}
-	if min(options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes) < 1 {
-		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
+	if min(options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes, options.MaxHeapBytes) < 1 {
+		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d, MaxSegmentBytes %d and MaxHeapBytes %d must be positive",
+			options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes, options.MaxHeapBytes)
 	}
 	factory := promauto.With(options.Registerer)
 	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists, segments, parts and thumbnails served, and edges' checks answered."}, []string{"kind"})
 	return &Origin{
-		options:         options,
-		connections:     socket.Quota{Limit: int64(options.MaxConnections)},
-		transfers:       transferSet{maxBytes: options.MaxSegmentBytes, readerCount: map[object.Key]int{}},
-		joinedTransfers: transferSet{maxBytes: options.MaxSegmentBytes},
-		joins:           make(chan struct{}, maxConcurrentJoins),
-		playlistCount:   responses.WithLabelValues("playlist"),
-		segmentCount:    responses.WithLabelValues("segment"),
-		thumbnailCount:  responses.WithLabelValues("thumbnail"),
-		partCount:       responses.WithLabelValues("part"),
-		scopeCount:      responses.WithLabelValues("cache_scope"),
-		tokens:          playbacktoken.NewVerifier(options.Registry),
-		segmentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments and parts served."}),
-		errorCounts:     factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
+		options:     options,
+		connections: socket.Quota{Limit: int64(options.MaxConnections)},
+		transfers:   newTransferSet("segments", options.MaxSegmentBytes),
+		// A join holds its stored objects until it is done.
+		generatedTransfers: newTransferSet("joined and audio-only segments", min(options.MaxSegmentBytes, options.MaxHeapBytes)),
+		archiveTransfers:   newTransferSet("recordings and clips", options.MaxHeapBytes),
+		copyJoins:          make(chan struct{}, maxCopyJoins),
+		playlistCount:      responses.WithLabelValues("playlist"),
+		segmentCount:       responses.WithLabelValues("segment"),
+		thumbnailCount:     responses.WithLabelValues("thumbnail"),
+		partCount:          responses.WithLabelValues("part"),
+		scopeCount:         responses.WithLabelValues("cache_scope"),
+		tokens:             playbacktoken.NewVerifier(options.Registry),
+		segmentBytes:       factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments and parts served."}),
+		errorCounts:        factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
 	}, nil
 }
 
@@ -185,7 +194,13 @@ func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, serve
 	case isArchiveRequest(r):
 		err = o.options.Pacer.WaitForArchive(r.Context())
 	default:
-		err = o.options.Pacer.Wait(r.Context(), 0)
+		channelCount := o.hot.getRequestCount(r)
+		defer channelCount.Add(-1)
+		if channelCount.Add(1) > maxOrdinaryRequests {
+			err = o.options.Pacer.WaitForHotChannel(r.Context())
+		} else {
+			err = o.options.Pacer.Wait(r.Context(), 0)
+		}
 	}
 	if err == nil {
 		err = serve()

@@ -83,7 +83,7 @@ func (b *backend) Read(_ context.Context, ref object.Ref) (*buffer.Buffer, error
 
 func newHandler(t *testing.T, b *backend, playlists Playlists) http.Handler {
 	o, err := New(Options{
-		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1, MaxHeapBytes: 1 << 30,
 		Registry: b, Playlists: playlists, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
 	})
 	require.NoError(t, err)

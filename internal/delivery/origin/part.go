@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -11,7 +12,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
-	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -32,6 +32,7 @@ func (o *Origin) servePart(w http.ResponseWriter, r *http.Request, target channe
 		return fmt.Errorf("part %q needs format version 4, which this server does not write yet", name)
 	}
 	piece, err := o.options.Playlists.FindPart(r.Context(), shard.PartQuery{Channel: target.ID, Rendition: rendition, Name: renditionName, Window: window, PartPosition: position})
+	err = cmp.Or(o.waitAfterReload(r), err) // One commit wakes all requests for a hinted part.
 	// The channel may have been banned or deleted during the wait. A window's ID is the revision of its first object.
 	if current, lookupErr := o.findChannel(r); lookupErr != nil {
 		return lookupErr
@@ -73,23 +74,15 @@ func parsePiecesName(name string, id channel.ID) (response mediaResponse, isVali
 	return response, isValid && belongToChannel(response.refs, id)
 }
 
-// joinPieces returns the concatenation of pieces, each with the preroll that it needs.
-func (o *Origin) joinPieces(ctx context.Context, pieces []timeline.Piece) (*buffer.Buffer, error) {
-	select {
-	case o.joins <- struct{}{}:
-		defer func() { <-o.joins }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	var joined []byte
+// joinPieces returns the concatenation of pieces, each with the preroll that it needs. It takes the contents of all their objects.
+func joinPieces(pieces []timeline.Piece, contents [][]byte) (joined []byte, err error) {
 	for _, piece := range pieces {
-		var err error
-		joined, err = o.joinObjects(ctx, piece.ListObjects(), func(contents [][]byte) ([]byte, error) { return appendPiece(joined, contents, piece) })
-		if err != nil {
+		if joined, err = appendPiece(joined, contents, piece); err != nil {
 			return nil, err
 		}
+		contents = contents[len(piece.Preroll)+1:]
 	}
-	return buffer.Wrap(joined), nil
+	return joined, nil
 }
 
 // appendPiece takes the contents of piece.ListObjects.

@@ -63,7 +63,7 @@ func (b *partBackend) addEncoding(t *testing.T, size string) (pieces []timeline.
 
 func (b *partBackend) startOrigin(t *testing.T) (fetchPath func(path string, expectedStatus int) []byte) {
 	o, err := New(Options{
-		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1, MaxHeapBytes: 1 << 30,
 		Registry: b, Playlists: b, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
 	})
 	require.NoError(t, err)

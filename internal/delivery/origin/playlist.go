@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -89,9 +90,7 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 		}
 	}
 	text, err = o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
-	if err == nil {
-		err = o.options.Pacer.WaitAfterReload(r.Context())
-	}
+	err = cmp.Or(o.waitAfterReload(r), err) // A failure wakes as many requests as a listing.
 	// The channel may have been banned or deleted during the wait, which may also be why that failed.
 	if _, lookupErr := o.findChannel(r); err == nil || errors.Is(lookupErr, channel.ErrGone) {
 		err = lookupErr

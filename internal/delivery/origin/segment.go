@@ -18,16 +18,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 // segmentWriteTimeout is how long a slow client may hold a segment's memory.
 const segmentWriteTimeout = 3 * timing.Session
-
-// maxConcurrentJoins bounds the CPU and the memory that segments with a preroll take.
-const maxConcurrentJoins = 4
 
 var (
 	segmentType = []string{"video/mp2t"}
@@ -74,44 +70,65 @@ type mediaResponse struct {
 	tag     string
 }
 
+func (m *mediaResponse) joinsPieces() bool {
+	return len(m.pieces) > 1 || len(m.pieces) == 1 && m.pieces[0].JoinSize > 0
+}
+
+// isStored reports whether the response is a stored object, or a range of one.
+func (m *mediaResponse) isStored() bool {
+	return len(m.refs) == 1 && !m.needsIDR && !m.isAudio && !m.joinsPieces()
+}
+
+// formatKey returns equal strings only for responses with equal bytes.
+func (m *mediaResponse) formatKey() string {
+	key := make([]byte, 0, 256)
+	for _, flag := range [...]bool{m.needsIDR, m.isPart, m.isAudio} {
+		key = strconv.AppendBool(key, flag)
+	}
+	for _, ref := range m.refs {
+		key = ref.AppendToken(append(key, '/'))
+	}
+	for _, piece := range m.pieces {
+		for _, number := range [...]int{len(piece.Preroll), piece.Offset, piece.Size, piece.JoinSize} {
+			key = strconv.AppendInt(append(key, ' '), int64(number), 10)
+		}
+	}
+	return string(key)
+}
+
+// selectRange takes the content of a single ref.
+func (m *mediaResponse) selectRange(content []byte) []byte {
+	if len(m.pieces) == 0 {
+		return content
+	}
+	return content[m.pieces[0].Offset:][:m.pieces[0].Size]
+}
+
 func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response mediaResponse) error {
-	refs, size, responseCount := response.refs, sumSizes(response.refs), o.segmentCount
+	size, responseCount := sumSizes(response.refs), o.segmentCount
 	if response.isPart {
 		size, responseCount = response.pieces[0].Size, o.partCount
 	}
-	joinsPieces := len(response.pieces) > 1 || len(response.pieces) == 1 && response.pieces[0].JoinSize > 0
 	if err := o.options.Pacer.Wait(r.Context(), size); err != nil {
 		return err
 	}
 	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
 	_ = controller.SetWriteDeadline(time.Now().Add(segmentWriteTimeout))
-	transfers := &o.transfers
-	if len(refs) > 1 || response.needsIDR || response.isAudio || joinsPieces {
-		transfers = &o.joinedTransfers
-	}
-	endTransfer, err := transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
+	held, err := o.addTransfer(response, func() { _ = controller.SetWriteDeadline(time.Now()) })
 	if err != nil {
 		return err
 	}
-	defer endTransfer()
-	var segment *buffer.Buffer
-	if joinsPieces {
-		segment, err = o.joinPieces(r.Context(), response.pieces)
-	} else {
-		segment, err = o.readSegment(r.Context(), refs, response.needsIDR)
-	}
-	if err != nil {
-		return err
-	}
-	defer segment.Release()
-	data := segment.Bytes()
-	if len(response.pieces) == 1 && !joinsPieces {
-		data = data[response.pieces[0].Offset:][:response.pieces[0].Size]
-	}
-	if response.isAudio {
-		if data, err = o.extractAudio(r.Context(), data, response.isPart || refs[0].IsChained()); err != nil {
+	defer held.end()
+	var data []byte
+	if response.isStored() {
+		stored, err := o.readObject(r.Context(), response.refs[0])
+		if err != nil {
 			return err
 		}
+		defer stored.Release()
+		data = response.selectRange(stored.Bytes())
+	} else if data, err = held.waitForContent(r.Context()); err != nil {
+		return err
 	}
 
 	header := w.Header()
@@ -129,6 +146,13 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 	return nil
 }
 
+func (o *Origin) addTransfer(response mediaResponse, interrupt func()) (*transfer, error) {
+	if response.isStored() {
+		return o.transfers.add(contentKey{object: response.refs[0].Key}, response.refs[0].Size, interrupt)
+	}
+	return o.generatedTransfers.addGenerated(o.newMediaGenerator(response), interrupt)
+}
+
 func parseSegmentName(name string, id channel.ID) (response mediaResponse, isValid bool) {
 	if strings.HasPrefix(name, hls.PiecesPrefix) {
 		return parsePiecesName(name, id)
@@ -144,6 +168,13 @@ func parseSegmentName(name string, id channel.ID) (response mediaResponse, isVal
 	return response, hasSuffix && (!response.isAudio || len(response.refs) == 1)
 }
 
+func sumSizes(refs []object.Ref) (size int) {
+	for _, ref := range refs {
+		size += ref.Size
+	}
+	return size
+}
+
 func belongToChannel(refs []object.Ref, id channel.ID) bool {
 	return !slices.ContainsFunc(refs, func(ref object.Ref) bool { return ref.Channel != id })
 }
@@ -154,44 +185,6 @@ func (o *Origin) readObject(ctx context.Context, ref object.Ref) (*buffer.Buffer
 		return nil, fmt.Errorf("%w: segment has expired or never existed", errNotFound)
 	}
 	return stored, err
-}
-
-// readSegment returns a stored object, or the last of refs joined with its preroll.
-func (o *Origin) readSegment(ctx context.Context, refs []object.Ref, needsIDR bool) (*buffer.Buffer, error) {
-	if len(refs) == 1 && !needsIDR {
-		return o.readObject(ctx, refs[0])
-	}
-	select {
-	case o.joins <- struct{}{}:
-		defer func() { <-o.joins }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	joined, err := o.joinObjects(ctx, refs, func(segments [][]byte) ([]byte, error) {
-		return mpegts.JoinPreroll(segments[:len(segments)-1], segments[len(segments)-1], needsIDR)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return buffer.Wrap(joined), nil
-}
-
-// joinObjects returns the result of join, which must not retain the contents of refs.
-func (o *Origin) joinObjects(ctx context.Context, refs []object.Ref, join func(contents [][]byte) ([]byte, error)) ([]byte, error) {
-	var contents [][]byte
-	for _, ref := range refs {
-		stored, err := o.readObject(ctx, ref)
-		if err != nil {
-			return nil, err
-		}
-		defer stored.Release()
-		contents = append(contents, stored.Bytes())
-	}
-	joined, err := join(contents)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errNotFound, err)
-	}
-	return joined, nil
 }
 
 func isPartialOrConditional(r *http.Request) bool {

@@ -16,6 +16,8 @@ const (
 	levelLowest
 	// levelEssential has the reads of one cache. A client whose read waits opens another connection, so its handshake must not pass them.
 	levelEssential
+	// levelHot has the reads of hot channels within the viewers' shares. Their backlog is no sign of overload, since one listing wakes them all.
+	levelHot
 	levelSheddable
 	levelStart
 	// levelHandshake has the handshakes beyond their shares. It follows all transfers, because a client whose transfer waits opens another connection, which costs more.
@@ -23,8 +25,11 @@ const (
 	levelJoin
 	// levelSurplus has what exceeds the guaranteed share of its class.
 	levelSurplus
+	levelHotSurplus
 	levelArchive
 )
+
+var _ [priority.LevelCount - 1 - levelArchive]struct{} // The queue has a list for each level.
 
 // Class is a kind of clients' work.
 type Class int
@@ -64,6 +69,8 @@ const (
 	// responseCost is that of each response, and again of each bytesPerResponseCost.
 	responseCost         = 40 * time.Microsecond
 	bytesPerResponseCost = 64 << 10
+	// generationCostPerByte is that of joining segments, of extracting audio, and of rendering a recording's playlist.
+	generationCostPerByte = time.Nanosecond
 )
 
 // guaranteedShare of the cores is the least that the viewers get before the higher renditions.

@@ -99,6 +99,45 @@ func TestFirstSegmentPassesAFloodOfHandshakes(t *testing.T) {
 	})
 }
 
+func TestHotChannelDelaysNoOtherChannelAndIsNoOverload(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		const hotCount = 25_000 // More than the bursts of both shares.
+		for range hotCount {
+			s.requests.Go(func() { _ = s.WaitAfterReload(t.Context(), true) })
+			s.requests.Go(func() { _ = s.WaitForHotChannel(t.Context()) })
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, s.GetCoreWait())
+		require.True(t, s.IsActive())
+		for _, class := range []Class{classViewer, classReload} {
+			countPerRound := int(roundTime / classPolicies[class].cost)
+			s.sendRequests(class, 100*countPerRound)
+			for range 100 {
+				require.Len(t, s.runRound(), countPerRound)
+			}
+		}
+	})
+}
+
+func TestHotChannelGetsHalfOfTheBurstBeforeTheHigherRenditions(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		guaranteedCount := int(guaranteedShare * float64(2*time.Second/requestCost))
+		var startedCount atomic.Int64
+		for range 2 * guaranteedCount {
+			s.requests.Go(func() {
+				assert.NoError(t, s.WaitForHotChannel(t.Context()))
+				startedCount.Add(1)
+			})
+			synctest.Wait()
+		}
+		s.sendRequests(ClassSheddable, 20)
+		for len(s.runRound()) == 0 {
+			require.LessOrEqual(t, int(startedCount.Load()), guaranteedCount)
+		}
+		require.EqualValues(t, guaranteedCount, startedCount.Load())
+	})
+}
+
 func TestWorkersDoNotUseTheHandshakeShareOfPublishers(t *testing.T) {
 	runBusyServer(t, func(t *testing.T, s *busyServer) {
 		const guaranteedCount, countPerRound = 200, int(roundTime / handshakeCost)

@@ -56,14 +56,18 @@ func (p *Pacer) SetIdleWaiter(waitForIdleProcessor func()) {
 
 // WaitForCore returns when a request of class may start, or an error if ctx or the timeout of its class ends first.
 func (p *Pacer) WaitForCore(ctx context.Context, class Class) error {
+	return p.waitForCore(ctx, class, classPolicies[class].cost)
+}
+
+func (p *Pacer) waitForCore(ctx context.Context, class Class, cost time.Duration) error {
 	policy := &classPolicies[class]
 	level := policy.level
-	if share := p.shares[class]; share != nil && !share.AllowN(time.Now(), int(policy.cost.Microseconds())) {
+	if share := p.shares[class]; share != nil && !share.AllowN(time.Now(), int(cost.Microseconds())) {
 		level = policy.surplusLevel
 	}
-	err := p.gate.waitForTurn(ctx, level, policy.cost, policy.timeout)
+	err := p.gate.waitForTurn(ctx, level, cost, policy.timeout)
 	if policy.isPromoted && errors.Is(err, errNoCPUTime) {
-		return p.gate.waitForTurn(ctx, levelEssential, policy.cost, 0)
+		return p.gate.waitForTurn(ctx, levelEssential, cost, 0)
 	}
 	return err
 }
@@ -91,11 +95,43 @@ func estimateResponseCost(size int) time.Duration {
 	return time.Duration(1+size/bytesPerResponseCost) * responseCost
 }
 
-// WaitAfterReload returns when a blocking reload that has been woken may respond.
-func (p *Pacer) WaitAfterReload(ctx context.Context) error { return p.WaitForCore(ctx, classReload) }
+// WaitForHotChannel replaces Wait at the start of a request for a hot channel: one with more requests in progress than caches cause.
+func (p *Pacer) WaitForHotChannel(ctx context.Context) error {
+	err := p.waitBehindOtherChannels(ctx, classViewer)
+	if err == nil {
+		p.viewerTime.Add(int64(requestCost))
+	}
+	return err
+}
+
+// WaitAfterReload returns when a blocking reload or a request for a hinted part that has been woken may respond.
+func (p *Pacer) WaitAfterReload(ctx context.Context, isHot bool) error {
+	if isHot {
+		return p.waitBehindOtherChannels(ctx, classReload)
+	}
+	return p.WaitForCore(ctx, classReload)
+}
+
+// waitBehindOtherChannels leaves half of the burst of the class's share to the channels that are not hot.
+func (p *Pacer) waitBehindOtherChannels(ctx context.Context, class Class) error {
+	policy, share, now, level := &classPolicies[class], p.shares[class], time.Now(), levelHotSurplus
+	if share.TokensAt(now) > float64(share.Burst())/2 && share.AllowN(now, int(policy.cost.Microseconds())) {
+		level = levelHot
+	}
+	return p.gate.waitForTurn(ctx, level, policy.cost, policy.timeout)
+}
 
 // WaitForArchive replaces Wait at the start of a request for a recording or a clip.
 func (p *Pacer) WaitForArchive(ctx context.Context) error { return p.WaitForCore(ctx, ClassArchive) }
+
+// WaitToGenerate returns when a response may be computed from size bytes, once for all its viewers.
+func (p *Pacer) WaitToGenerate(ctx context.Context, size int, isForArchive bool) error {
+	class := classViewer
+	if isForArchive {
+		class = ClassArchive
+	}
+	return p.waitForCore(ctx, class, time.Duration(size)*generationCostPerByte)
+}
 
 // GetCoreWait returns for how long the oldest request has been waiting of those that live channels need. It rises also
 // while nothing completes. The higher renditions absorb every burst, so their wait counts only beyond sheddableSlack.
@@ -105,7 +141,7 @@ func (p *Pacer) GetCoreWait() time.Duration {
 
 // IsActive reports whether viewers' requests are being delayed.
 func (p *Pacer) IsActive() bool {
-	return p.link.limiter.Load() != nil || p.gate.getLongestWait(levelEssential, levelSurplus) > writelatency.Queued
+	return p.link.limiter.Load() != nil || p.gate.getLongestWait(levelEssential, levelHot, levelSurplus, levelHotSurplus) > writelatency.Queued
 }
 
 // AddSample guarantees viewers the requests of a cache that reads everything of channels once, if that exceeds guaranteedShare.

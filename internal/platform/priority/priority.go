@@ -11,11 +11,14 @@ import (
 // Level orders the work. A lower value always goes first.
 type Level uint8
 
-// The first and the last level.
+// The first and the last level of disks and streams, whose levels are sent between servers.
 const (
 	Highest Level = 0
 	Lowest  Level = 7
 )
+
+// LevelCount includes the levels past Lowest, which only the queue of the cores uses.
+const LevelCount = 12
 
 // Item is a value that was pushed.
 type Item[T any] struct {
@@ -27,12 +30,12 @@ type Item[T any] struct {
 
 // Queue is first in, first out within each level. The zero Queue is empty. It is not safe for concurrent use.
 type Queue[T any] struct {
-	levels [Lowest + 1]list.List
+	levels [LevelCount]list.List
 }
 
-// Push adds a value. A level past Lowest counts as Lowest.
+// Push adds a value. A level past the last counts as the last.
 func (q *Queue[T]) Push(level Level, value T) *Item[T] {
-	item := &Item[T]{Value: value, level: min(level, Lowest), pushedAt: monotonic.Now()}
+	item := &Item[T]{Value: value, level: min(level, LevelCount-1), pushedAt: monotonic.Now()}
 	item.element = q.levels[item.level].PushBack(item)
 	return item
 }
@@ -59,7 +62,7 @@ func (q *Queue[T]) Remove(item *Item[T]) bool {
 
 // GetLongestWait returns for how long the oldest item of any level has waited, or 0.
 func (q *Queue[T]) GetLongestWait() (wait time.Duration) {
-	for level := range Lowest + 1 {
+	for level := range Level(LevelCount) {
 		wait = max(wait, q.GetWait(level))
 	}
 	return wait

@@ -18,9 +18,11 @@ var delayBuffers = sync.Pool{New: func() any { return new([maxDelayedSize]byte) 
 
 // delayedWrites is guarded by Conn.writeMutex.
 type delayedWrites struct {
-	timer  *time.Timer
-	buffer *[maxDelayedSize]byte
-	size   int
+	timer *time.Timer
+	// isArmed prevents the reset of a pending timer, for which the runtime scans all timers, such as those of waiting requests.
+	isArmed bool
+	buffer  *[maxDelayedSize]byte
+	size    int
 }
 
 // DelayWrites makes conn join the small writes of writeDelay into one system call, from now on. It is for HTTP/2,
@@ -40,9 +42,10 @@ func (c *Conn) writeDelayed(d *delayedWrites, data []byte) (int, error) {
 		d.buffer = delayBuffers.Get().(*[maxDelayedSize]byte)
 		if d.timer == nil {
 			d.timer = time.AfterFunc(writeDelay, c.endDelay)
-		} else {
+		} else if !d.isArmed {
 			d.timer.Reset(writeDelay)
 		}
+		d.isArmed = true
 	}
 	d.size += copy(d.buffer[d.size:], data)
 	return len(data), nil
@@ -63,7 +66,8 @@ func (c *Conn) flushDelayed(d *delayedWrites, data []byte) (int, error) {
 func (c *Conn) endDelay() {
 	var err error
 	c.writeMutex.Lock()
-	if d := c.delayed.Load(); d.buffer != nil {
+	d := c.delayed.Load()
+	if d.isArmed = false; d.buffer != nil {
 		_, err = c.flushDelayed(d, nil)
 	}
 	if c.writeMutex.Unlock(); err != nil {

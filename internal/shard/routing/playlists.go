@@ -50,15 +50,19 @@ var waitForPlaylist = procedure[waitRequest, playlistText]{
 }
 
 // WaitForPlaylist is ReadPlaylist, delayed until the playlist has the entry minSequence or has ended.
-func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) (text []byte, err error) {
-	err = r.route(ctx, query.Channel, waitForPlaylist.timeout, func(ctx context.Context, peerURL string) error {
-		view, _ := r.membership.GetView()
-		if err = view.CheckViewerAccess(); err == nil {
-			text, err = waitForPlaylist.callOwner(ctx, r, peerURL, waitRequest{query, minSequence})
-		}
-		return err
+// Equal requests share their calls to the owner.
+func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error) {
+	request := waitRequest{query, minSequence}
+	return r.playlistCalls.Do(ctx, request, func(ctx context.Context) (text []byte, err error) {
+		err = r.route(ctx, query.Channel, waitForPlaylist.timeout, func(ctx context.Context, peerURL string) error {
+			view, _ := r.membership.GetView()
+			if err = view.CheckViewerAccess(); err == nil {
+				text, err = waitForPlaylist.callOwner(ctx, r, peerURL, request)
+			}
+			return err
+		})
+		return text, err
 	})
-	return text, err
 }
 
 var findPart = procedure[shard.PartQuery, timeline.Piece]{
@@ -70,8 +74,9 @@ var findPart = procedure[shard.PartQuery, timeline.Piece]{
 }
 
 // FindPart returns where a part is stored. It waits for the part that a playlist hints at.
+// Equal requests share their calls and the result, which the caller must not modify.
 func (r *Router) FindPart(ctx context.Context, query shard.PartQuery) (timeline.Piece, error) {
-	return findPart.call(ctx, r, query)
+	return r.partCalls.Do(ctx, query, func(ctx context.Context) (timeline.Piece, error) { return findPart.call(ctx, r, query) })
 }
 
 // ReadPlaylist returns a playlist that is no older than any that was served, by any server, before

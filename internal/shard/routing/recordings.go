@@ -36,9 +36,14 @@ func (r *Router) CutRecording(ctx context.Context, id channel.ID, recordingID re
 }
 
 // ReadRecordings returns a channel's unfinished recording and its recent segments. They are no older than the call.
+// Equal requests without NeedsRecents share their calls and the reply, whose slices the caller must not modify.
 func (r *Router) ReadRecordings(ctx context.Context, query recording.Query) (recording.Reply, error) {
 	if version := r.manager.GetFormatVersion(); version < recording.MinVersion {
 		return recording.Reply{}, fmt.Errorf("recordings and clips need format version %d, and the cluster has %d; upgrade every server first", recording.MinVersion, version)
 	}
-	return readRecordings.call(ctx, r, query)
+	read := func(ctx context.Context) (recording.Reply, error) { return readRecordings.call(ctx, r, query) }
+	if query.NeedsRecents {
+		return read(ctx)
+	}
+	return r.recordingCalls.Do(ctx, query, read)
 }

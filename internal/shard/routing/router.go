@@ -10,9 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/batch"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
@@ -36,11 +39,18 @@ type Router struct {
 	client     *http.Client
 	calls      *peer.StreamClient
 	readers    sync.Map // Peer URL to *playlistReader.
+
+	// The load that viewers put on an owner follows what they ask for, not their number.
+	playlistCalls  batch.Calls[waitRequest, []byte]
+	partCalls      batch.Calls[shard.PartQuery, timeline.Piece]
+	recordingCalls batch.Calls[recording.Query, recording.Reply]
 }
 
 // NewRouter returns a router that reaches other servers through client and calls.
 func NewRouter(manager *shard.Manager, membership cluster.Membership, client *http.Client, calls *peer.StreamClient) *Router {
-	return &Router{manager: manager, membership: membership, client: client, calls: calls}
+	r := &Router{manager: manager, membership: membership, client: client, calls: calls}
+	r.playlistCalls.MaxWait, r.partCalls.MaxWait, r.recordingCalls.MaxWait = maxReadBatchWait, maxReadBatchWait, maxReadBatchWait
+	return r
 }
 
 // GetOwner returns the server that probably owns the channel's shard, or 0.
