@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -91,4 +92,33 @@ func TestBalancerKeepsAViewerOfPartsAwayFromAServerThatTimedOut(t *testing.T) {
 		require.Equal(t, "content", newTextGetter(addresses[1])(partPath))
 	}
 	require.Contains(t, []int64{1, 2}, timeoutCount.Load(), "a busy machine can cause a second timeout, and balancing each request four")
+}
+
+// All viewers of a late part are retried together. With a connection per retry, the TLS handshakes made health checks fail.
+func TestBalancerRetriesALatePartOnExistingConnections(t *testing.T) {
+	t.Parallel()
+	const viewerCount, attemptCount = 10, 7
+	var mutex sync.Mutex
+	attemptCounts, connections := map[string]int{}, map[string]bool{}
+	addresses := startBalancer(t, func(w http.ResponseWriter, r *http.Request) {
+		mutex.Lock()
+		attemptCounts[r.RequestURI]++
+		isLast := attemptCounts[r.RequestURI] == attemptCount
+		connections[r.RemoteAddr] = true
+		mutex.Unlock()
+		switch {
+		case isLast:
+			_, _ = io.WriteString(w, "part")
+		case r.Header.Get("Sparecast-Retry-Limit") == "900":
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			<-r.Context().Done()
+		}
+	})
+	for index := range viewerCount {
+		require.Equal(t, "part", newTextGetter(addresses[index%2])(fmt.Sprint(partPath, "?viewer=", index)))
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Less(t, len(connections), viewerCount*attemptCount/2)
 }

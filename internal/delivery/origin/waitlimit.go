@@ -11,36 +11,54 @@ import (
 	"time"
 )
 
-// waitLimitHeader has the milliseconds after which a request that still waits gets 425.
-const waitLimitHeader = "Sparecast-Wait-Limit"
+// Each header has the milliseconds after which a request that still waits is answered. nginx repeats a request after 425, and
+// HAProxy after 503, so a request that passes both is repeated only by the one whose limit it has reached.
+const (
+	waitLimitHeader  = "Sparecast-Wait-Limit"
+	retryLimitHeader = "Sparecast-Retry-Limit"
+)
 
-var errWaitLimit = errors.New("the request has waited for its " + waitLimitHeader)
+// waitLimitError is the status with which a request has reached its limit.
+type waitLimitError int
 
-// applyWaitLimit ignores a header that is not a number from 1 to 65535. The caller calls release after its response.
-func applyWaitLimit(r *http.Request) (_ *http.Request, release func()) {
-	values := r.Header[waitLimitHeader]
+func (waitLimitError) Error() string { return "the request has reached the limit that its proxy has set" }
+
+// parseWaitLimit returns 0 for a header that is not a number from 1 to 65535.
+func parseWaitLimit(values []string) time.Duration {
 	if len(values) == 0 {
-		return r, func() {}
+		return 0
 	}
 	milliseconds, err := strconv.ParseUint(values[0], 10, 16)
-	if err != nil || milliseconds == 0 {
+	if err != nil {
+		return 0
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// applyWaitLimit applies the lower of the two headers. The caller calls release after its response.
+func applyWaitLimit(r *http.Request) (_ *http.Request, release func()) {
+	limit, status := parseWaitLimit(r.Header[waitLimitHeader]), http.StatusTooEarly
+	if retryLimit := parseWaitLimit(r.Header[retryLimitHeader]); retryLimit > 0 && (limit == 0 || retryLimit < limit) {
+		limit, status = retryLimit, http.StatusServiceUnavailable
+	}
+	if limit == 0 {
 		return r, func() {}
 	}
 	// To the owner this is a client that has left. A deadline would look like its own lateness.
 	ctx, cancel := context.WithCancelCause(r.Context())
-	timer := time.AfterFunc(time.Duration(milliseconds)*time.Millisecond, func() { cancel(errWaitLimit) })
+	timer := time.AfterFunc(limit, func() { cancel(waitLimitError(status)) })
 	return r.WithContext(ctx), func() {
 		timer.Stop()
 		cancel(nil)
 	}
 }
 
-// answerWaitLimit reports whether r has reached its limit, and then responds. nginx keeps the connection only after an empty body.
+// answerWaitLimit reports whether r has reached its limit, and then responds. A proxy keeps the connection only after an empty body.
 func answerWaitLimit(w http.ResponseWriter, r *http.Request) bool {
-	if !errors.Is(context.Cause(r.Context()), errWaitLimit) {
-		return false
+	status, hasReachedLimit := errors.AsType[waitLimitError](context.Cause(r.Context()))
+	if hasReachedLimit {
+		w.Header().Set("Cache-Control", "no-store")
+		w.WriteHeader(int(status))
 	}
-	w.Header().Set("Cache-Control", "no-store")
-	w.WriteHeader(http.StatusTooEarly)
-	return true
+	return hasReachedLimit
 }

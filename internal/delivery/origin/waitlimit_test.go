@@ -42,3 +42,25 @@ func TestWaitEndsAtTheLimitOfTheRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestLowerLimitOfTwoProxiesSelectsTheStatus(t *testing.T) {
+	for waitLimit, expected := range map[string]struct {
+		status   int
+		duration time.Duration
+	}{
+		"": {http.StatusServiceUnavailable, 900 * time.Millisecond}, "1700": {http.StatusServiceUnavailable, 900 * time.Millisecond},
+		"800": {http.StatusTooEarly, 800 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := &backend{view: cluster.View{HasQuorum: true}}
+			request, response := httptest.NewRequest(http.MethodGet, "/hls/live/source/index.m3u8?_HLS_msn=1", nil), httptest.NewRecorder()
+			request.Header.Set(waitLimitHeader, waitLimit)
+			request.Header.Set(retryLimitHeader, "900")
+			start := time.Now()
+			newHandler(t, b, slowPlaylists{b}).ServeHTTP(response, request)
+			require.Equal(t, expected.status, response.Code, waitLimit)
+			require.Equal(t, expected.duration, time.Since(start), waitLimit)
+			require.Empty(t, response.Body.String())
+		})
+	}
+}
