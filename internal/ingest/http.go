@@ -118,7 +118,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 	session.isConnected = func() bool { return isClientConnected(r) }
 	err = session.run(
 		func(writer media.SampleWriter) error {
-			socket.BatchBodyReads(r)
+			socket.BatchBodyReads(r, &s.readAhead)
 			return readTransportStream(r.Body, writer)
 		},
 		func() {

@@ -20,6 +20,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -112,6 +113,7 @@ type Options struct {
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
 	MaxConnections int
 	// MaxReservedBytes bounds the store's buffers that incomplete uploads hold, and MaxSpooledBytes their heap.
+	// Streams that are read slowly may hold half as much heap again.
 	MaxReservedBytes, MaxSpooledBytes int
 	// MaxBitrate is the highest setting of a publisher's encoder, in bits per second.
 	MaxBitrate int
@@ -135,6 +137,7 @@ type Service struct {
 	lateUploads    lateUploads
 	openings       openingQueues
 	receiver       spool.Receiver
+	readAhead      socket.ReadAhead
 
 	mutex         sync.Mutex
 	sessions      map[*session]struct{}
@@ -169,6 +172,7 @@ func New(options Options) (*Service, error) {
 		handshakeSlots: make(chan struct{}, options.MaxConnections),
 		quotas:         uploadQuotas{channels: map[channel.ID]*uploadQuota{}},
 		receiver:       spool.Receiver{MaxReservedBytes: options.MaxReservedBytes, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: media.MaxSegmentDuration},
+		readAhead:      socket.ReadAhead{MaxSilence: timing.Session, MaxBytes: int64(options.MaxSpooledBytes / 2)},
 		failures:       failedAttempts{byChannel: map[channel.ID]uploadAttempt{}},
 		sessions:       map[*session]struct{}{},
 		sessionCounts:  map[channel.ID]int{},

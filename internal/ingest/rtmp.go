@@ -64,7 +64,7 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 			if err := conn.Start(); err != nil {
 				return err
 			}
-			socket.BatchReads(transport)
+			socket.BatchReads(transport, &s.readAhead)
 			return conn.ReadFrames(writer)
 		}, interrupt)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -43,7 +44,9 @@ func startCustomBalancer(t *testing.T, handleOrigin http.HandlerFunc, configure 
 	mux.Handle("/", handleOrigin)
 	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ready") })
 	for index := range 3 {
-		origin := httptest.NewUnstartedServer(mux)
+		listener, err := socket.Listen("127.0.0.1:0", 1000)
+		require.NoError(t, err)
+		origin := &httptest.Server{Listener: listener, Config: &http.Server{Handler: mux, ConnContext: socket.AddConnToContext}} //nolint:gosec // Its only client is HAProxy.
 		origin.Config.Protocols = new(http.Protocols)
 		origin.Config.Protocols.SetHTTP1(true)
 		origin.Config.Protocols.SetUnencryptedHTTP2(true)

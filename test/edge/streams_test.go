@@ -19,7 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 )
 
 func newTLSClient(sessions tls.ClientSessionCache) *http.Client {
@@ -56,12 +56,16 @@ func TestBalancerSendsAPublisherNothingAfterTheHandshake(t *testing.T) {
 
 // shortenTimeouts replaces 30 s by 1 s for the keywords that a regular expression matches.
 func shortenTimeouts(t *testing.T, keywords, rtmpAddress string) func(*exec.Cmd) {
+	return replaceTimeouts(t, keywords, "1s", rtmpAddress)
+}
+
+func replaceTimeouts(t *testing.T, keywords, timeout, rtmpAddress string) func(*exec.Cmd) {
 	return func(command *exec.Cmd) {
 		path := &command.Args[len(command.Args)-1]
 		text, err := os.ReadFile(*path)
 		require.NoError(t, err)
 		*path = filepath.Join(t.TempDir(), "haproxy.cfg")
-		require.NoError(t, os.WriteFile(*path, regexp.MustCompile("("+keywords+") 30s").ReplaceAll(text, []byte("$1 1s")), 0o600))
+		require.NoError(t, os.WriteFile(*path, regexp.MustCompile("("+keywords+") 30s").ReplaceAll(text, []byte("$1 "+timeout)), 0o600))
 		command.Env = append(command.Env, "LB_RTMP_BIND="+rtmpAddress)
 	}
 }
@@ -88,20 +92,20 @@ func TestBalancerDisconnectsAStreamWhoseServerReadsNothing(t *testing.T) {
 	}
 }
 
-// Linux reopens a receive window only once much of the buffer is free, and tcp-ut takes that for a paused server.
+// Linux reopens a receive window only once much of the buffer is free, and tcp-ut would take that for a paused server.
 func TestBalancerKeepsAStreamWhoseServerReadsSlowly(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the balancer has disconnected the stream", func(t *testing.T) {
-		addresses := startCustomBalancer(t, func(_ http.ResponseWriter, r *http.Request) {
-			for err := error(nil); err == nil && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-				_, err = io.CopyN(io.Discard, r.Body, 100)
-			}
-		}, shortenTimeouts(t, "tcp-ut", reserveAddress(t)))
-		conn, err := net.Dial("tcp", addresses[0])
-		require.NoError(t, err)
-		defer conn.Close()
-		require.ErrorIs(t, writeEndlessStream(t, conn), os.ErrDeadlineExceeded, "the balancer has disconnected the stream")
-	})
+	readAhead := &socket.ReadAhead{MaxSilence: 100 * time.Millisecond, MaxBytes: 1 << 30}
+	addresses := startCustomBalancer(t, func(_ http.ResponseWriter, r *http.Request) {
+		socket.BatchBodyReads(r, readAhead)
+		for err := error(nil); err == nil && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			_, err = io.CopyN(io.Discard, r.Body, 100)
+		}
+	}, replaceTimeouts(t, "tcp-ut", "5s", reserveAddress(t)))
+	conn, err := net.Dial("tcp", addresses[0])
+	require.NoError(t, err)
+	defer conn.Close()
+	require.ErrorIs(t, writeEndlessStream(t, conn), os.ErrDeadlineExceeded, "the balancer has disconnected the stream")
 }
 
 // The server needs longer for what the sockets' buffers hold.

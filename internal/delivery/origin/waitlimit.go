@@ -21,7 +21,9 @@ const (
 // waitLimitError is the status with which a request has reached its limit.
 type waitLimitError int
 
-func (waitLimitError) Error() string { return "the request has reached the limit that its proxy has set" }
+func (waitLimitError) Error() string {
+	return "the request has reached the limit that its proxy has set"
+}
 
 // parseWaitLimit returns 0 for a header that is not a number from 1 to 65535.
 func parseWaitLimit(values []string) time.Duration {

@@ -128,7 +128,7 @@ func TestListenerClosesConnectionsAboveItsLimit(t *testing.T) {
 func TestBatchedReadsDeliverSlowAndFastDataAndHonorDeadlines(t *testing.T) {
 	sizes, failures := make(chan int64), make(chan error)
 	read := func(w http.ResponseWriter, r *http.Request) {
-		BatchBodyReads(r)
+		BatchBodyReads(r, &ReadAhead{MaxSilence: time.Minute})
 		for _, size := range []int64{1, 16 << 20} {
 			count, _ := io.CopyN(io.Discard, r.Body, size)
 			sizes <- count

@@ -24,6 +24,7 @@ const (
 
 // streamState is the part of a Conn that BatchReads adds.
 type streamState struct {
+	backlog   backlog
 	phase     time.Duration
 	byteCount int  // Since the previous delay.
 	isDrained bool // The previous read has emptied the socket.
@@ -32,16 +33,18 @@ type streamState struct {
 // BatchReads makes all further reads of conn take place once per streamInterval. A live stream arrives
 // as about a hundred messages per second, and waking for each costs more than processing its bytes.
 // A deadline, too, interrupts a read only at the next interval. Call it on the goroutine that reads.
-func BatchReads(conn net.Conn) {
+func BatchReads(conn net.Conn, readAhead *ReadAhead) {
 	if c := findConn(conn); c != nil {
 		// The high value silences the runtime's poller, and makes the kernel enlarge the receive buffer.
 		c.setLowWatermark(maxLowWatermark)
 		c.stream = &streamState{phase: streamInterval / streamPhaseCount * rand.N[time.Duration](streamPhaseCount)}
+		c.stream.backlog.readAhead = readAhead
+		c.stream.backlog.watchWindow(c.socket)
 	}
 }
 
 // BatchBodyReads is BatchReads for a request that is the last on its connection.
-func BatchBodyReads(r *http.Request) { BatchReads(getRequestConn(r)) }
+func BatchBodyReads(r *http.Request, readAhead *ReadAhead) { BatchReads(getRequestConn(r), readAhead) }
 
 func (s *streamState) read(socket syscall.RawConn, buffer []byte) (count int, err error) {
 	for {
@@ -49,7 +52,7 @@ func (s *streamState) read(socket syscall.RawConn, buffer []byte) (count int, er
 			time.Sleep(s.computeDelay(monotonic.Now()))
 		}
 		if socketErr := socket.Read(func(descriptor uintptr) bool {
-			count, err = syscall.Read(int(descriptor), buffer)
+			count, err = s.backlog.read(descriptor, buffer)
 			return true
 		}); socketErr != nil {
 			return 0, socketErr
