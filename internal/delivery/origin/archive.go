@@ -13,7 +13,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
-	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // maxUnpacedPlaylistSize is the size above which a playlist waits for the link like a segment.
@@ -64,9 +63,9 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 		omitsAudio, playlistRule = true, privateRule
 	}
 	// The reads that find a file take as much memory as its download.
-	download, ctx := newDownload(w, r)
+	download, ctx := o.newDownload(w, r)
 	defer download.end()
-	if err := download.reserveBuffers(o.archiveTransfers); err != nil {
+	if err := download.reserveMemory(o.archiveTransfers, downloadBytes); err != nil {
 		return err
 	}
 	file, err := o.archive.OpenFile(ctx, target, path, omitsAudio)
@@ -76,7 +75,7 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 		response.tag = file.Tag
 		if err = o.sendMedia(w, r, response); !errors.Is(err, errNotFound) {
 			return err
-		} else if err = download.reserveBuffers(o.archiveTransfers); err == nil {
+		} else if err = download.reserveMemory(o.archiveTransfers, downloadBytes); err == nil {
 			file, err = file.OpenExpired()
 		}
 	}
@@ -90,7 +89,7 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 		return nil
 	}
 	defer file.Content.Close()
-	if err := o.options.Pacer.Wait(ctx, int(min(file.Size, media.MaxSegmentSize))); err != nil {
+	if err := download.waitToStart(file.Size); err != nil {
 		return err
 	}
 	w.Header()["Cache-Control"], w.Header()["Access-Control-Expose-Headers"] = immutableRule, exposedHeaders
@@ -110,7 +109,7 @@ func (o *Origin) generateFile(ctx context.Context, download *download, file *Arc
 		return nil
 	}
 	if file.Playlist = data; len(data) > maxUnpacedPlaylistSize {
-		return o.options.Pacer.Wait(ctx, len(data))
+		return download.waitToStart(int64(len(data)))
 	}
 	return nil
 }

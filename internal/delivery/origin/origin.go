@@ -58,6 +58,7 @@ type Pacer interface {
 	WaitForHotChannel(ctx context.Context) error
 	WaitAfterReload(ctx context.Context, isHot bool) error
 	WaitForArchive(ctx context.Context) error
+	WaitToContinue(ctx context.Context, size int, isCharged bool)
 	WaitToGenerate(ctx context.Context, size int, isForArchive bool) error
 	WaitWhileOffline(ctx context.Context, isLive func() bool) error
 }
@@ -72,6 +73,7 @@ type Options struct {
 	// the distinct segments that are being sent.
 	MaxConnections, MaxRequests, MaxSegmentBytes int
 	// MaxHeapBytes bounds the responses that are generated for live channels, and again those of recordings and clips.
+	// The cache of playback tokens gets a quarter as much, and thumbnails an eighth.
 	MaxHeapBytes int
 	// IsStored, if set, may verify a ref without a read.
 	IsStored func(context.Context, object.Ref) bool
@@ -95,7 +97,7 @@ type Origin struct {
 	archive      Archive
 	tokens       *playbacktoken.Verifier
 	// Each kind of response has a limit of its own, so that it cannot displace the others.
-	transfers, generatedTransfers, archiveTransfers *transferSet
+	transfers, generatedTransfers, archiveTransfers, thumbnailTransfers *transferSet
 	// copyJoins is a semaphore of ReadSegment, for which no viewer of a live channel waits.
 	copyJoins chan struct{}
 
@@ -121,13 +123,14 @@ func New(options Options) (*Origin, error) {
 		// A join holds its stored objects until it is done.
 		generatedTransfers: newTransferSet("joined and audio-only segments", min(options.MaxSegmentBytes, options.MaxHeapBytes)),
 		archiveTransfers:   newTransferSet("recordings and clips", options.MaxHeapBytes),
+		thumbnailTransfers: newTransferSet("thumbnails", options.MaxHeapBytes/8),
 		copyJoins:          make(chan struct{}, maxCopyJoins),
 		playlistCount:      responses.WithLabelValues("playlist"),
 		segmentCount:       responses.WithLabelValues("segment"),
 		thumbnailCount:     responses.WithLabelValues("thumbnail"),
 		partCount:          responses.WithLabelValues("part"),
 		scopeCount:         responses.WithLabelValues("cache_scope"),
-		tokens:             playbacktoken.NewVerifier(options.Registry),
+		tokens:             playbacktoken.NewVerifier(options.Registry, options.MaxHeapBytes/4),
 		segmentBytes:       factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments and parts served."}),
 		errorCounts:        factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
 	}, nil

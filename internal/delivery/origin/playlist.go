@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -75,18 +76,19 @@ func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query sha
 
 // readPlaylist returns a playlist once it is ready. Unless minSequence is -1, it also waits for that entry.
 func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence int64) (text []byte, err error) {
+	startTime := monotonic.Now()
 	if err := o.waitWhileOffline(r.Context(), query.Channel); err != nil {
-		return nil, err
+		return nil, cmp.Or(o.waitAfterDelay(r, startTime), err)
 	}
 	defer func() { o.offline.recordAnswer(query.Channel, err) }()
 	if minSequence < 0 {
 		if text, err := o.options.Playlists.ReadPlaylist(r.Context(), query); err != nil || len(text) > 0 {
-			return text, err
+			return text, cmp.Or(o.waitAfterDelay(r, startTime), err)
 		}
 		// The multivariant playlist is ready first. A single wait could exceed the limit of a blocking reload.
 		first := shard.Query{Channel: query.Channel, Rendition: timeline.MultivariantIndex}
 		if _, err := o.options.Playlists.WaitForPlaylist(r.Context(), first, 0); err != nil {
-			return nil, err
+			return nil, cmp.Or(o.waitAfterReload(r), err)
 		}
 	}
 	text, err = o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))

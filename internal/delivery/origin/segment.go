@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -45,6 +46,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	if err := checkSignedObjects(refs, &target); err != nil {
 		return err
 	}
+	startTime := monotonic.Now()
 	// Anyone can write a URI, so its sizes count against the limits only once they are verified.
 	for _, ref := range refs {
 		if o.options.IsStored != nil && !ref.IsChained() && o.options.IsStored(r.Context(), ref) {
@@ -55,6 +57,9 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 			return err
 		}
 		stored.Release() // It stays in the cache, and a response that waits holds no memory.
+	}
+	if err := o.waitAfterDelay(r, startTime); err != nil {
+		return err
 	}
 	return o.sendMedia(w, r, response)
 }
@@ -120,6 +125,7 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 	}
 	defer held.end()
 	var data []byte
+	startTime := monotonic.Now()
 	if response.isStored() {
 		stored, err := o.readObject(r.Context(), response.refs[0])
 		if err != nil {
@@ -128,6 +134,9 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 		defer stored.Release()
 		data = response.selectRange(stored.Bytes())
 	} else if data, err = held.waitForContent(r.Context()); err != nil {
+		return err
+	}
+	if err := o.waitAfterDelay(r, startTime); err != nil {
 		return err
 	}
 

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/thumbnail"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 var (
@@ -30,7 +32,9 @@ func (o *Origin) serveThumbnail(w http.ResponseWriter, r *http.Request, target c
 
 // sendThumbnail takes the Cache-Control of a picture and of its absence.
 func (o *Origin) sendThumbnail(w http.ResponseWriter, r *http.Request, target channel.Channel, pictureRule, absenceRule []string) error {
+	startTime := monotonic.Now()
 	picture, err := o.options.Thumbnails.Read(r.Context(), target)
+	err = cmp.Or(o.waitAfterDelay(r, startTime), err)
 	if err == nil && picture.Revision < target.SignedMedia.GetEndRevision() {
 		err = fmt.Errorf("%w: the newest one was saved while the channel was signed", thumbnail.ErrNotFound)
 	}
@@ -41,9 +45,16 @@ func (o *Origin) sendThumbnail(w http.ResponseWriter, r *http.Request, target ch
 	} else if err != nil {
 		return err
 	}
+	download, _ := o.newDownload(w, r)
+	defer download.end()
+	if err := download.reserveMemory(o.thumbnailTransfers, 2*len(picture.File)); err != nil { // With the buffer of its copy.
+		return err
+	} else if err := download.waitToStart(int64(len(picture.File))); err != nil {
+		return err
+	}
 	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = thumbnailType, noSniffing, pictureRule
 	header.Set("ETag", fmt.Sprintf(`"%s-%d"`, picture.Channel, picture.Sequence))
-	http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, bytes.NewReader(picture.File))
+	http.ServeContent(&errorRewriter{ResponseWriter: download}, r, "", time.Time{}, bytes.NewReader(picture.File))
 	o.thumbnailCount.Inc()
 	return nil
 }

@@ -26,17 +26,24 @@ import (
 
 const archivedFileSize = 10 << 20
 
-// blockingBackend blocks its reloads, its parts and the reads of objects with a nonce above 1 until unblocked is closed.
+// blockingBackend blocks its reloads, its source playlists, its parts and the reads of objects with a nonce above 1 until unblocked is closed.
 type blockingBackend struct {
 	*backend
 	*admission.Pacer
-	unblocked                                             chan struct{}
-	hotStartCount, hotReloadCount, joinCount, reloadCount atomic.Int64
+	unblocked                                                                chan struct{}
+	hotStartCount, hotReloadCount, joinCount, reloadCount, continuationCount atomic.Int64
 }
 
 func (b *blockingBackend) WaitForPlaylist(context.Context, shard.Query, int64) ([]byte, error) {
 	<-b.unblocked
 	return []byte("#EXTM3U"), nil
+}
+
+func (b *blockingBackend) ReadPlaylist(ctx context.Context, query shard.Query) ([]byte, error) {
+	if query.Rendition == timeline.SourceIndex {
+		return b.WaitForPlaylist(ctx, query, 0)
+	}
+	return b.backend.ReadPlaylist(ctx, query)
 }
 
 func (b *blockingBackend) FindPart(context.Context, shard.PartQuery) (timeline.Piece, error) {
@@ -68,6 +75,8 @@ func (b *blockingBackend) WaitToGenerate(context.Context, int, bool) error {
 	b.joinCount.Add(1)
 	return nil
 }
+
+func (b *blockingBackend) WaitToContinue(context.Context, int, bool) { b.continuationCount.Add(1) }
 
 func (b *blockingBackend) OpenFile(context.Context, channel.Channel, string, bool) (ArchivedFile, error) {
 	return ArchivedFile{Content: memoryFile{bytes.NewReader(make([]byte, archivedFileSize))}, Size: archivedFileSize}, nil
@@ -130,6 +139,25 @@ func TestSlowHolderDelaysOnlyItsOwnJoinsWhichTheirViewersShare(t *testing.T) {
 		viewers.Wait()
 		require.EqualValues(t, slowSegmentCount+1, b.joinCount.Load())
 	})
+}
+
+func TestRequestsThatAFaultHasDelayedTakeAnotherTurn(t *testing.T) {
+	for _, path := range []string{"/hls/live/source/index.m3u8", formatRefsPath(object.Ref{Key: object.Key{Channel: 1, Nonce: 2}, Size: 10})} {
+		synctest.Test(t, func(t *testing.T) {
+			b, handler := startBlockingOrigin(t)
+			time.AfterFunc(time.Second, func() { close(b.unblocked) })
+			for range 2 { // The second request is not delayed.
+				require.Equal(t, http.StatusOK, fetchStatus(handler, path))
+				require.EqualValues(t, 1, b.reloadCount.Load(), path)
+			}
+		})
+	}
+}
+
+func TestLongDownloadKeepsTakingTurns(t *testing.T) {
+	b, handler := startBlockingOrigin(t)
+	require.Equal(t, http.StatusOK, fetchStatus(handler, "/hls/live/r~1/clip.mp4"))
+	require.EqualValues(t, archivedFileSize/progressBytes, b.continuationCount.Load())
 }
 
 // slowClient accepts byteRate bytes per second, and counts them.

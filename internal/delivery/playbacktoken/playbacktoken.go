@@ -6,11 +6,10 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -20,7 +19,7 @@ import (
 // PathPrefix starts the path element that holds a token. The element follows the channel's name.
 const PathPrefix = "t~"
 
-// maxTokenLength bounds the verifier's memory, and leaves room in a proxy's limit for URLs.
+// maxTokenLength bounds the verifier's work, and leaves room in a proxy's limit for URLs.
 const maxTokenLength = 1024
 
 // audience is the value of the optional claim aud that names this service.
@@ -52,8 +51,8 @@ type Keys interface {
 
 // signedToken is a token whose signature is correct.
 type signedToken struct {
-	text, keyID string
-	claims      claims
+	keyID  string
+	claims claims
 }
 
 // Verifier is safe for concurrent use.
@@ -61,21 +60,33 @@ type Verifier struct {
 	keys      Keys
 	parser    *jwt.Parser
 	validator *jwt.Validator
-	// cache is direct-mapped. A signature costs more than the rest of a request, and a viewer repeats its token.
-	cache [1 << 16]atomic.Pointer[signedToken]
-	seed  maphash.Seed
+	cache     admissionCache
 }
 
-// NewVerifier returns a verifier for tokens that keys have signed.
-func NewVerifier(keys Keys) *Verifier {
+// NewVerifier returns a verifier for tokens that keys have signed. It remembers valid ones in about cacheBytes.
+func NewVerifier(keys Keys, cacheBytes int) *Verifier {
 	return &Verifier{
-		keys: keys, seed: maphash.MakeSeed(), validator: jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithTimeFunc(keys.GetTime)),
-		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation()),
+		keys: keys, cache: admissionCache{maxCount: cacheBytes / bytesPerEntry},
+		validator: jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithTimeFunc(keys.GetTime)),
+		parser:    jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation()),
 	}
 }
 
 // Verify returns the expiry of a token that admits its holder to target now.
 func (v *Verifier) Verify(ctx context.Context, text string, target channel.Channel) (expiry time.Time, _ error) {
+	if text == "" {
+		return expiry, fmt.Errorf("%w: the channel is signed, and the URL has no %sTOKEN/ after its name", ErrRefused, PathPrefix)
+	} else if len(text) > maxTokenLength {
+		return expiry, fmt.Errorf("%w: token has %d bytes, expected at most %d", ErrRefused, len(text), maxTokenLength)
+	}
+	cacheKey := computeAdmissionKey(text, &target)
+	if cached, isCached := v.cache.get(cacheKey); isCached {
+		if _, err := v.findKey(ctx, cached.keyID.Value()); err != nil {
+			return expiry, err
+		} else if now := v.keys.GetTime().Unix(); cached.notBefore <= now && now < cached.expiry {
+			return time.Unix(cached.expiry, 0), nil
+		}
+	}
 	token, err := v.checkSignature(ctx, text)
 	if err != nil {
 		return expiry, err
@@ -91,22 +102,17 @@ func (v *Verifier) Verify(ctx context.Context, text string, target channel.Chann
 	case id != "" && id != target.ID.String() && !slices.Contains(target.FormerIDs, id):
 		return expiry, fmt.Errorf("%w: claim channel_id is %.32q, which is not the ID of channel %q", ErrRefused, id, target.Name)
 	}
+	admitted := admission{keyID: unique.Make(token.keyID), expiry: token.claims.ExpiresAt.Unix()} // The library truncates both times to seconds.
+	if token.claims.NotBefore != nil {
+		admitted.notBefore = token.claims.NotBefore.Unix()
+	}
+	v.cache.add(cacheKey, admitted)
 	return token.claims.ExpiresAt.Time, nil
 }
 
 // checkSignature also requires that the key is still valid.
 func (v *Verifier) checkSignature(ctx context.Context, text string) (*signedToken, error) {
-	if text == "" {
-		return nil, fmt.Errorf("%w: the channel is signed, and the URL has no %sTOKEN/ after its name", ErrRefused, PathPrefix)
-	} else if len(text) > maxTokenLength {
-		return nil, fmt.Errorf("%w: token has %d bytes, expected at most %d", ErrRefused, len(text), maxTokenLength)
-	}
-	slot := v.getSlot(text)
-	if cached := slot.Load(); cached != nil && cached.text == text {
-		_, err := v.findKey(ctx, cached.keyID)
-		return cached, err
-	}
-	token := &signedToken{text: strings.Clone(text)} // A copy does not retain the request.
+	token := new(signedToken)
 	var lookupErr error
 	_, err := v.parser.ParseWithClaims(text, &token.claims, func(parsed *jwt.Token) (key any, _ error) {
 		if _, hasExtension := parsed.Header["crit"]; hasExtension {
@@ -121,12 +127,7 @@ func (v *Verifier) checkSignature(ctx context.Context, text string) (*signedToke
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %.200s", ErrRefused, err.Error())
 	}
-	slot.Store(token)
 	return token, nil
-}
-
-func (v *Verifier) getSlot(text string) *atomic.Pointer[signedToken] {
-	return &v.cache[maphash.String(v.seed, text)%uint64(len(v.cache))]
 }
 
 func (v *Verifier) findKey(ctx context.Context, id string) (*ecdsa.PublicKey, error) {

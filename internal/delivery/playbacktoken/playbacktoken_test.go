@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"encoding/binary"
 	"maps"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func generateKey(t testing.TB) (*ecdsa.PrivateKey, *keySet) {
 func TestTokensOfASite(t *testing.T) {
 	key, keys := generateKey(t)
 	otherKey, _ := generateKey(t)
-	verifier := NewVerifier(keys)
+	verifier := NewVerifier(keys, 1<<20)
 	signToken := func(method jwt.SigningMethod, keyID string, key any, changes jwt.MapClaims) string {
 		claims := jwt.MapClaims{"sub": "finals", "exp": time.Now().Add(time.Hour).Unix(), "viewer": "any other claim"}
 		maps.Copy(claims, changes)
@@ -92,7 +93,7 @@ func TestTokenWithoutChannelIDAdmitsToNoLaterChannel(t *testing.T) {
 		token.Header["kid"] = "key"
 		text, err := token.SignedString(key)
 		require.NoError(t, err)
-		verifier, later := NewVerifier(keys), finals
+		verifier, later := NewVerifier(keys, 1<<20), finals
 		later.ID++
 		_, err = verifier.Verify(t.Context(), text, finals)
 		require.NoError(t, err)
@@ -104,7 +105,7 @@ func TestTokenWithoutChannelIDAdmitsToNoLaterChannel(t *testing.T) {
 func TestCachedTokenEndsWithItsKeyAndAtItsExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, keys := generateKey(t)
-		verifier := NewVerifier(keys)
+		verifier := NewVerifier(keys, 1<<20)
 		token, err := Sign("key", key, finals, time.Now().Add(time.Minute))
 		require.NoError(t, err)
 		verifyToken := func() error {
@@ -123,13 +124,60 @@ func TestCachedTokenEndsWithItsKeyAndAtItsExpiry(t *testing.T) {
 	})
 }
 
+func TestCacheHoldsAllTokensInUseAndKeepsThemWhenItIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const viewerCount = 400_000
+		cache := admissionCache{maxCount: viewerCount}
+		countHits := func(first, count int) (hitCount int) {
+			for index := range count {
+				var key admissionKey
+				binary.BigEndian.PutUint64(key[:], uint64(first+index))
+				if _, isCached := cache.get(key); isCached {
+					hitCount++
+				} else {
+					cache.add(key, admission{})
+				}
+			}
+			return hitCount
+		}
+		require.Zero(t, countHits(0, viewerCount+1000))
+		for range 2 {
+			time.Sleep(generationTime)
+			require.Equal(t, viewerCount, countHits(0, viewerCount+1000))
+		}
+		for range 2 {
+			time.Sleep(generationTime)
+			require.Equal(t, 10, countHits(0, 10))
+		}
+		require.Equal(t, 10, len(cache.current)+len(cache.previous))
+	})
+}
+
+func TestCachedTokenAdmitsOnlyToItsChannel(t *testing.T) {
+	key, keys := generateKey(t)
+	verifier := NewVerifier(keys, 1<<20)
+	token, err := Sign("key", key, finals, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	renamed, later := finals, finals
+	renamed.Name = "other"
+	later.ID++
+	restored := later
+	restored.FormerIDs = []string{finals.ID.String()}
+	for range 2 {
+		for index, target := range []channel.Channel{finals, renamed, restored, later} {
+			_, err := verifier.Verify(t.Context(), token, target)
+			require.Equal(t, index%2 == 0, err == nil, "channel %d: %v", index, err)
+		}
+	}
+}
+
 func BenchmarkVerify(b *testing.B) {
 	key, keys := generateKey(b)
-	verifier := NewVerifier(keys)
+	verifier := NewVerifier(keys, 1<<20)
 	token, err := Sign("key", key, finals, time.Now().Add(time.Hour))
 	require.NoError(b, err)
 	for name, prepare := range map[string]func(){"repeated": func() {}, "new": func() {
-		verifier.getSlot(token).Store(nil)
+		clear(verifier.cache.current)
 	}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

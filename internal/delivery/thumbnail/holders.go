@@ -102,17 +102,32 @@ func (s *Store) readNewest(ctx context.Context, view *cluster.View, id channel.I
 		if reply.isFresh || holder.ID == view.Self {
 			continue
 		}
-		body, callErr := s.callHolder(ctx, holder, readProcedure, Picture{Channel: id})
-		if callErr == nil {
-			callErr = wire.Decode(body, wire.LatestVersion, &reply)
-		}
-		if callErr != nil {
+		var callErr error
+		if reply, callErr = s.readFromHolder(ctx, holder, id); callErr != nil {
 			err = callErr
 		} else if reply.isNewerThan(&newest) {
 			newest = reply.Picture
 		}
 	}
 	return newest, err
+}
+
+type readKey struct {
+	holder  cluster.ServerID
+	channel channel.ID
+}
+
+// readFromHolder shares its call, and the picture's memory, with concurrent reads.
+func (s *Store) readFromHolder(ctx context.Context, holder cluster.Server, id channel.ID) (readReply, error) {
+	return s.reads.Do(ctx, readKey{holder.ID, id}, func(ctx context.Context) (reply readReply, _ error) {
+		body, err := s.callHolder(ctx, holder, readProcedure, Picture{Channel: id})
+		if err != nil {
+			return reply, err
+		} else if err := wire.Decode(body, wire.LatestVersion, &reply); err != nil {
+			return readReply{}, err
+		}
+		return reply, nil
+	})
 }
 
 func (s *Store) callHolder(ctx context.Context, holder cluster.Server, procedure string, picture Picture) ([]byte, error) {

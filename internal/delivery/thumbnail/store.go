@@ -17,7 +17,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/batch"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -72,6 +74,7 @@ type Options struct {
 type Store struct {
 	options   Options
 	heldBytes prometheus.Gauge
+	reads     batch.Calls[readKey, readReply]
 
 	mutex     sync.Mutex
 	entries   map[channel.ID]entry
@@ -88,9 +91,10 @@ type entry struct {
 
 // NewStore returns an empty store. Call Run to maintain it.
 func NewStore(options Options) *Store {
-	return &Store{options: options, entries: map[channel.ID]entry{}, heldBytes: promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{
-		Name: "sparecast_thumbnail_bytes", Help: "Size of the thumbnails in this server's memory.",
-	})}
+	return &Store{
+		options: options, entries: map[channel.ID]entry{}, reads: batch.Calls[readKey, readReply]{MaxWait: timing.Poll},
+		heldBytes: promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{Name: "sparecast_thumbnail_bytes", Help: "Size of the thumbnails in this server's memory."}),
+	}
 }
 
 // Write offers a picture to its holders, and fails unless one has it or a newer one.

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -218,6 +220,37 @@ func TestStoreKeepsItsMemoryLimitAndFormatVersion(t *testing.T) {
 		require.NoError(t, s.Write(t.Context(), newPicture(1, 2)))
 		old := NewStore(Options{Format: new(wire.Format)})
 		require.ErrorContains(t, old.Write(t.Context(), newPicture(1, 3)), "need format version 4")
+	})
+}
+
+// slowCaller counts its calls, each of which takes a millisecond.
+type slowCaller struct {
+	Caller
+	callCount atomic.Int64
+}
+
+func (c *slowCaller) Call(ctx context.Context, url, procedure string, request []byte) ([]byte, error) {
+	c.callCount.Add(1)
+	time.Sleep(time.Millisecond)
+	return c.Caller.Call(ctx, url, procedure, request)
+}
+
+func TestConcurrentReadsShareTheirCallsToAHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 2)
+		require.NoError(t, c.stores[0].Write(t.Context(), newPicture(1, 1)))
+		caller := &slowCaller{Caller: c}
+		store := NewStore(Options{Membership: testMembership{c, cluster.ComputeServerID("no holder")}, Calls: caller, GetLiveState: c.getLiveState})
+		var viewers sync.WaitGroup
+		for range 1000 {
+			viewers.Go(func() {
+				picture, err := store.Read(t.Context(), channel.Channel{ID: 1})
+				assert.NoError(t, err)
+				assert.Len(t, picture.File, testFileSize)
+			})
+		}
+		viewers.Wait()
+		require.LessOrEqual(t, caller.callCount.Load(), int64(2))
 	})
 }
 

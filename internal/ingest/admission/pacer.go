@@ -124,6 +124,17 @@ func (p *Pacer) waitBehindOtherChannels(ctx context.Context, class Class) error 
 // WaitForArchive replaces Wait at the start of a request for a recording or a clip.
 func (p *Pacer) WaitForArchive(ctx context.Context) error { return p.WaitForCore(ctx, ClassArchive) }
 
+// WaitToContinue returns when a download from the archive may send its next size bytes. isCharged says that Wait has charged
+// them to the link. It has no timeout, because a refusal would waste what has been sent.
+func (p *Pacer) WaitToContinue(ctx context.Context, size int, isCharged bool) {
+	for !isCharged && ctx.Err() == nil {
+		isCharged = p.link.waitForBytes(ctx, size) == nil
+	}
+	cost := estimateResponseCost(size)
+	p.viewerTime.Add(int64(cost))
+	_ = p.gate.waitForTurn(ctx, levelArchive, cost, 0) // If ctx has ended with its connection, the write fails.
+}
+
 // WaitToGenerate returns when a response may be computed from size bytes, once for all its viewers.
 func (p *Pacer) WaitToGenerate(ctx context.Context, size int, isForArchive bool) error {
 	class := classViewer

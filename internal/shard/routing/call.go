@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -13,6 +14,9 @@ import (
 )
 
 const callsPath = "/peer/v1/shard/calls"
+
+// maxViewerCalls keeps the rest of a stream's calls for the commits of sources and results.
+const maxViewerCalls = peer.MaxStreams * 4 / 5
 
 // The first byte of a reply says what follows.
 const (
@@ -72,6 +76,19 @@ func (p *procedure[Request, Response]) callOwner(ctx context.Context, r *Router,
 	}
 	err = decodeReply(reply, &response)
 	return response, err
+}
+
+// callOwnerForViewer is callOwner within maxViewerCalls.
+func (p *procedure[Request, Response]) callOwnerForViewer(ctx context.Context, r *Router, peerURL string, request Request) (response Response, _ error) {
+	if peerURL != "" {
+		value, _ := r.viewerCallCounts.LoadOrStore(peerURL, new(atomic.Int64))
+		callCount := value.(*atomic.Int64)
+		defer callCount.Add(-1)
+		if callCount.Add(1) > maxViewerCalls {
+			return response, fmt.Errorf("server has its limit of %d distinct waits for playlists and parts of this channel's owner", maxViewerCalls)
+		}
+	}
+	return p.callOwner(ctx, r, peerURL, request)
 }
 
 // decodeReply fills response, or returns the owner's error.

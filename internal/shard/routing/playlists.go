@@ -57,7 +57,7 @@ func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequ
 		err = r.route(ctx, query.Channel, waitForPlaylist.timeout, func(ctx context.Context, peerURL string) error {
 			view, _ := r.membership.GetView()
 			if err = view.CheckViewerAccess(); err == nil {
-				text, err = waitForPlaylist.callOwner(ctx, r, peerURL, request)
+				text, err = waitForPlaylist.callOwnerForViewer(ctx, r, peerURL, request)
 			}
 			return err
 		})
@@ -76,7 +76,13 @@ var findPart = procedure[shard.PartQuery, timeline.Piece]{
 // FindPart returns where a part is stored. It waits for the part that a playlist hints at.
 // Equal requests share their calls and the result, which the caller must not modify.
 func (r *Router) FindPart(ctx context.Context, query shard.PartQuery) (timeline.Piece, error) {
-	return r.partCalls.Do(ctx, query, func(ctx context.Context) (timeline.Piece, error) { return findPart.call(ctx, r, query) })
+	return r.partCalls.Do(ctx, query, func(ctx context.Context) (piece timeline.Piece, err error) {
+		err = r.route(ctx, query.Channel, findPart.timeout, func(ctx context.Context, peerURL string) error {
+			piece, err = findPart.callOwnerForViewer(ctx, r, peerURL, query)
+			return err
+		})
+		return piece, err
+	})
 }
 
 // ReadPlaylist returns a playlist that is no older than any that was served, by any server, before
@@ -93,12 +99,15 @@ func (r *Router) ReadPlaylist(ctx context.Context, query shard.Query) (text []by
 	return r.readThroughFailover(ctx, query)
 }
 
-func (r *Router) readThroughFailover(ctx context.Context, query shard.Query) (text []byte, err error) {
-	err = r.route(ctx, query.Channel, failoverTimeout, func(ctx context.Context, peerURL string) error {
-		text, err = r.readFromOwner(ctx, peerURL, query)
-		return err
+// readThroughFailover lets equal requests share their retries.
+func (r *Router) readThroughFailover(ctx context.Context, query shard.Query) ([]byte, error) {
+	return r.playlistCalls.Do(ctx, waitRequest{query, -1}, func(ctx context.Context) (text []byte, err error) {
+		err = r.route(ctx, query.Channel, failoverTimeout, func(ctx context.Context, peerURL string) error {
+			text, err = r.readFromOwner(ctx, peerURL, query)
+			return err
+		})
+		return text, err
 	})
-	return text, err
 }
 
 func (r *Router) readFromOwner(ctx context.Context, peerURL string, query shard.Query) ([]byte, error) {

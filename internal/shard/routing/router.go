@@ -41,9 +41,10 @@ type Router struct {
 	readers    sync.Map // Peer URL to *playlistReader.
 
 	// The load that viewers put on an owner follows what they ask for, not their number.
-	playlistCalls  batch.Calls[waitRequest, []byte]
-	partCalls      batch.Calls[shard.PartQuery, timeline.Piece]
-	recordingCalls batch.Calls[recording.Query, recording.Reply]
+	playlistCalls    batch.Calls[waitRequest, []byte]
+	partCalls        batch.Calls[shard.PartQuery, timeline.Piece]
+	recordingCalls   batch.Calls[recording.Query, recording.Reply]
+	viewerCallCounts sync.Map // Peer URL to *atomic.Int64.
 }
 
 // NewRouter returns a router that reaches other servers through client and calls.

@@ -175,3 +175,16 @@ func getState(isLive bool) cluster.State {
 	}
 	return cluster.StateDown
 }
+
+func TestViewersLeaveCallsToAnOwnerForItsCommits(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, _ *testMembership) {
+		callCount := new(atomic.Int64)
+		callCount.Store(maxViewerCalls)
+		router.viewerCallCounts.Store(ownerURL, callCount)
+		_, err := router.WaitForPlaylist(t.Context(), shard.Query{Channel: 1}, 0)
+		require.ErrorContains(t, err, "limit of 40000 distinct waits")
+		_, err = router.FindPart(t.Context(), shard.PartQuery{Channel: 1})
+		require.ErrorContains(t, err, "limit of 40000 distinct waits")
+		require.EqualValues(t, maxViewerCalls, callCount.Load())
+	})
+}
