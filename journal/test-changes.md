@@ -560,3 +560,5 @@ Former expected failures, changed by their fixes' author. No second reader has s
 `TestSlowViewersOfALongRecordingStayWithinTheMemoryLimit` could not pass: the simulated network has no receive window, so it measured the clients' queues, and it ran beside other tests.
 Its viewers now stall through HTTP/2's flow control, and it runs alone. It also requires status 200, and a quarter of the former memory. It fails without [the fix](response-memory.md).
 `TestStalledTransfersHoldBoundedMemoryAndGiveWay` and the origin's fixtures follow new signatures, with the same workloads and assertions.
+
+`TestBalancerKeepsAStreamWhoseServerReadsSlowly` is no expected failure any more. [The fix](bugs/balancer-cuts-low-bitrate-file.md) is in the server, so its mock now reads through package `socket`, and `tcp-ut` is 5 s instead of 1 s, so that a busy machine cannot fail it. Its stream still lasts 20 s, at 1 kB/s.

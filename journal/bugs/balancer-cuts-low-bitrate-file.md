@@ -1,16 +1,22 @@
-# HAProxy cuts off a paced file of a very low bitrate
+# HAProxy cut off a paced file of a very low bitrate
 
-**Found by** an independent test of the fixes of access control, by a model. Open.
+**Found by** an independent test of the fixes of access control, by a model.
 
-**Symptom.** A file of an hour at 77 kbit/s was posted at full speed. After 75 to 100 s, HAProxy logged `SD`, and curl failed with a broken pipe, in two of two runs. Posted to a server, it continued. Files of 174 to 886 kbit/s were not cut within 210 s.
+**Symptom.** A file of an hour at 77 kbit/s was posted at full speed. After 75 to 100 s, HAProxy logged `SD`, and curl failed with a broken pipe, in two of two runs. Posted to a server, it continued.
 
-**Cause**, by reasoning. The server reads [such a file](balancer-cuts-paced-file.md) in real time, and Linux reopens a receive window only once a sixteenth of the buffer is free. At this bitrate that takes over 30 s, so `tcp-ut` takes the server for a paused one.
+**Cause.** The server reads [such a file](balancer-cuts-paced-file.md) in real time, and Linux reopens a receive window only once a sixteenth of the buffer is free. At this bitrate that takes over 30 s, so `tcp-ut` takes the server for a paused one. A file that waits for its turn is not read at all, whatever its bitrate.
+
+**Fix.** When a stream's window has been closed for 10 s, the server shrinks the socket's buffer to 416 KiB, and moves bytes from it to the heap until the window reopens (`socket.ReadAhead`). A paused server does not, so HAProxy still disconnects its streams.
+
+**Cost.** Such a stream moves its socket's content to the heap once, and a waiting file then takes at least 26 KiB per 10 s. All streams together get an eighth of the heap, or half of the buffers if that is less; beyond that, HAProxy cuts them off as before.
+The smaller buffer would slow distant publishers, so a balancer must be within a round trip of 25 ms.
 
 | Considered, and not built | Objection |
 | --- | --- |
 | A longer `tcp-ut` | A paused server keeps its live publishers for as much longer. |
 | None for requests with `Content-Length` | It omits RTMP and chunked uploads. |
-| `on-marked-down shutdown-sessions` | A server has one check, which must stop new connections within 1 s, and would then end the established ones too. |
-| A fixed receive buffer in the server | `net.core.rmem_max` allows 416 KiB by default, which limits distant publishers. |
+| A second, slow check with `on-marked-down shutdown-sessions` | Whatever refuses new connections for 30 s, such as a full listener or connection table, would end every healthy stream. |
+| Interim responses as a sign of life | FFmpeg never reads them, so its close would reset the connection and discard the stream's end. |
+| A small receive buffer from the start | It limits distant publishers. |
 
-**Test.** `TestBalancerKeepsAStreamWhoseServerReadsSlowly` is expected to fail.
+**Tests.** `TestBalancerKeepsAStreamWhoseServerReadsSlowly`, `TestUnreadStreamIsReceivedUpToTheLimitAndKeepsItsOrder`.
