@@ -172,7 +172,7 @@ func New(options Options) (*Service, error) {
 		handshakeSlots: make(chan struct{}, options.MaxConnections),
 		quotas:         uploadQuotas{channels: map[channel.ID]*uploadQuota{}},
 		receiver:       spool.Receiver{MaxReservedBytes: options.MaxReservedBytes, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: media.MaxSegmentDuration},
-		readAhead:      socket.ReadAhead{MaxSilence: timing.Session, MaxBytes: int64(options.MaxSpooledBytes / 2)},
+		readAhead:      socket.ReadAhead{MaxSilence: 3 * timing.Session / 2, MaxBytes: int64(options.MaxSpooledBytes / 2)},
 		failures:       failedAttempts{byChannel: map[channel.ID]uploadAttempt{}},
 		sessions:       map[*session]struct{}{},
 		sessionCounts:  map[channel.ID]int{},

@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// stalledBufferSize is the default of net.core.rmem_max. Linux reopens a window once a sixteenth of the buffer is free.
-	stalledBufferSize = 208 << 10
-	// maxProxyRoundTrip excludes the senders that stalledBufferSize would limit to under 64 Mbit/s.
-	maxProxyRoundTrip = 25 * time.Millisecond
+	// stalledBufferSize, which the kernel doubles, is that of a new socket. Linux reopens a window once a sixteenth of the
+	// buffer is free, and on loopback only once all of it is.
+	stalledBufferSize = 64 << 10
+	// maxProxyRoundTrip excludes the senders that stalledBufferSize would limit to under 50 Mbit/s.
+	maxProxyRoundTrip = 5 * time.Millisecond
 	readAheadStepSize = 16 << 10
 	// The divisors of MaxSilence give the time between two checks of a stream, and between two steps.
-	checkDivisor, stepDivisor = 4, 100
+	checkDivisor, stepDivisor = 8, 100
 )
 
 // ReadAhead reopens the receive window of streams that are read slowly or wait for their turn, by moving bytes from the kernel
@@ -34,6 +35,7 @@ type backlog struct {
 	mutex     sync.Mutex
 	readAhead *ReadAhead
 	chunks    [][]byte
+	isShrunk  atomic.Bool // The socket has stalledBufferSize.
 }
 
 // read never blocks. It returns the results of syscall.Read.
@@ -84,7 +86,8 @@ func (b *backlog) drainSocket(descriptor int) bool {
 	}
 	queuedSize, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
 	bufferSize, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
-	if queuedSize <= bufferSize/8 { // The window is open, and the sender is silent.
+	// With few bytes the window is open, and the sender is silent. But a packet's last bytes can fill a small buffer.
+	if queuedSize == 0 || queuedSize <= bufferSize/8 && !b.isShrunk.Load() {
 		return false
 	}
 	// A buffer that has grown would have to be drained by megabytes each time, so it shrinks first.
@@ -93,7 +96,8 @@ func (b *backlog) drainSocket(descriptor int) bool {
 		b.readAhead.usedBytes.Add(-int64(chunkCount * readAheadStepSize))
 		return false
 	}
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, stalledBufferSize) // The kernel doubles it.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, stalledBufferSize) // It fails only on a closed socket.
+	b.isShrunk.Store(true)
 	for range chunkCount {
 		chunk := make([]byte, readAheadStepSize)
 		// The queue has bytes, so this read consumes no error of the socket.

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -59,7 +60,7 @@ func (s *streamState) read(socket syscall.RawConn, buffer []byte) (count int, er
 		}
 		s.byteCount += max(0, count)
 		switch s.isDrained = count < len(buffer); {
-		case err == syscall.EAGAIN:
+		case errors.Is(err, syscall.EAGAIN):
 		case err != nil:
 			return 0, err
 		case count == 0:
@@ -72,7 +73,9 @@ func (s *streamState) read(socket syscall.RawConn, buffer []byte) (count int, er
 
 func (s *streamState) computeDelay(now time.Duration) time.Duration {
 	batchSize := s.byteCount
-	if s.byteCount = 0; batchSize >= backlogSize {
+	if s.byteCount = 0; batchSize >= stalledBufferSize/2 && s.backlog.isShrunk.Load() {
+		return backlogDelay / 4
+	} else if batchSize >= backlogSize {
 		return backlogDelay
 	}
 	return streamInterval - (now+s.phase)%streamInterval
