@@ -2,21 +2,17 @@ package bucket
 
 import (
 	"bytes"
-	"context"
 	"encoding/pem"
 	"io"
 	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/archive/bucket/s3test"
-	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 func openURL(t *testing.T, text, credentialsFile string) Bucket {
@@ -88,58 +84,13 @@ func TestTLSAndRedaction(t *testing.T) {
 	require.EqualError(t, b.Put(t.Context(), "a/1/x", []byte("x")), "S3 PUT a/1/x: refused [credential] with [credential]")
 }
 
-// busyPattern matches status 500 and a timeout, which SeaweedFS causes on a busy machine.
-var busyPattern = regexp.MustCompile(`(?i)internal (server )?error|no progress|deadline exceeded`)
-
-// retryingBucket repeats the requests whose error matches busyPattern, as the product does.
-type retryingBucket struct {
-	Bucket
-	t *testing.T
-}
-
-func (b retryingBucket) repeatRequest(send func() error) (err error) {
-	testenv.WaitUntil(b.t, 3*time.Minute, "the server answers", func() bool {
-		if err = send(); err == nil || !busyPattern.MatchString(err.Error()) {
-			return true
-		}
-		b.t.Log(err)
-		time.Sleep(time.Second)
-		return false
-	})
-	return err
-}
-
-func (b retryingBucket) Put(ctx context.Context, key string, pieces ...[]byte) error {
-	return b.repeatRequest(func() error { return b.Bucket.Put(ctx, key, pieces...) })
-}
-
-func (b retryingBucket) Check(ctx context.Context, key string) error {
-	return b.repeatRequest(func() error { return b.Bucket.Check(ctx, key) })
-}
-
-func (b retryingBucket) DeleteDirectory(ctx context.Context, directory string) error {
-	return b.repeatRequest(func() error { return b.Bucket.DeleteDirectory(ctx, directory) })
-}
-
-func (b retryingBucket) Open(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error) {
-	var data []byte
-	err = b.repeatRequest(func() (err error) {
-		if body, size, err = b.Bucket.Open(ctx, key, offset); err == nil {
-			defer body.Close()
-			data, err = io.ReadAll(body)
-		}
-		return err
-	})
-	return io.NopCloser(bytes.NewReader(data)), size, err
-}
-
 func TestSeaweedFS(t *testing.T) {
 	endpoint, credentialsFile := s3test.StartSeaweed(t).Endpoint, s3test.WriteCredentials(t)
-	requireContract(t, retryingBucket{openURL(t, s3test.FormatURL(endpoint), credentialsFile), t})
+	requireContract(t, openURL(t, s3test.FormatURL(endpoint), credentialsFile))
 
 	t.Setenv("AWS_ACCESS_KEY_ID", s3test.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "another-secret")
-	err := retryingBucket{openURL(t, s3test.FormatURL(endpoint), ""), t}.Put(t.Context(), "a/1/x", []byte("x"))
+	err := openURL(t, s3test.FormatURL(endpoint), "").Put(t.Context(), "a/1/x", []byte("x"))
 	require.ErrorIs(t, err, ErrDenied)
 	require.ErrorContains(t, err, "signature")
 }

@@ -1,6 +1,6 @@
 package scheduler
 
-// The costs of the loops over waiting segments, in steps. A step takes about 10 ns (journal/cheap-matching.md).
+// The costs of the loops over waiting segments, in steps. A step takes about 25 ns (journal/restored-checks.md).
 const (
 	visitSteps  = 1  // To skip a segment.
 	planSteps   = 64 // To plan a segment's jobs.

@@ -94,7 +94,7 @@ func NewDefaultParameters() *Parameters {
 		},
 		CPU: CPUCosts{
 			Message: 28 * time.Microsecond, Connection: 2 * time.Millisecond, Source: 4300 * time.Microsecond,
-			Fetch: 150 * time.Microsecond, Result: 110 * time.Microsecond, Step: 10 * time.Nanosecond,
+			Fetch: 150 * time.Microsecond, Result: 110 * time.Microsecond, Step: 25 * time.Nanosecond,
 			Part: 2500 * time.Microsecond, PartResult: 400 * time.Microsecond,
 		},
 		Playlist:  timeline.NewDefaultTiming(),

@@ -66,12 +66,17 @@ func StartSeaweed(t testing.TB) *Seaweed {
 	address := fmt.Sprintf("%s:%d", host, port)
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
-	testenv.WaitUntil(t, 5*time.Minute, "SeaweedFS stores an object", func() bool {
+	// The first write gets one volume. The next ones wait for the others, which are created only 15 s after the start.
+	storedCount := 0
+	testenv.WaitUntil(t, 5*time.Minute, "SeaweedFS stores objects", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		_ = client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{}) // It may exist already.
-		_, err := client.PutObject(ctx, Bucket, "ready", strings.NewReader(strings.Repeat("x", 1<<16)), 1<<16, minio.PutObjectOptions{})
-		return err == nil
+		_, err := client.PutObject(ctx, Bucket, "ready", strings.NewReader(strings.Repeat("x", 1<<22)), 1<<22, minio.PutObjectOptions{})
+		if storedCount++; err != nil {
+			storedCount = 0
+		}
+		return storedCount == 3
 	})
 	return &Seaweed{Endpoint: "http://" + address, Process: command.Process}
 }
