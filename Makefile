@@ -91,6 +91,7 @@ PROPERTY_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTes
 test-properties: CHECKS = 100000
 test-properties:
 	RAPID_SEED=0 RAPID_CHECKS=$(CHECKS) go test -count 1 -timeout 1h $(PROPERTY_PACKAGES)
+	go test -count 1 -timeout 1h ./internal/tools/sim -run NoisyShortJobs -sim.seeds 100
 
 # These two need the machine to themselves, because they check time limits. sync keeps the writeback of the build
 # from delaying the servers' writes.

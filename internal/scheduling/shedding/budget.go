@@ -16,6 +16,8 @@ const (
 	unstableDeadband = 0.035
 	// maxDrainShare is the largest part of the capacity that is set aside for a backlog.
 	maxDrainShare = 0.25
+	// noisyDrainFactor prolongs DrainTime in a noisy pool, whose backlog mostly ends with the dip that caused it.
+	noisyDrainFactor = 3
 	// Soon after a shed, a gain below smallGainFactor, and one step of the line, is used only once it has lasted for settlingTime.
 	smallGainFactor = 1.05
 	// settlingTime is how long the jobs that were admitted before a change can remain open.
@@ -87,7 +89,11 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 	}
 	b.occupancy.addSample(now, total)
 	capacity := b.stability.estimateLastingCapacity(now, total, isLineActive, b.noise.isNoisy(now))
-	target := b.tuning.Utilization * max(capacity*b.occupancy.correction, b.occupancy.estimateFromIdleWorkers(now))
+	correction := b.occupancy.correction
+	if b.noise.isNoisy(now) { // The correction is learned only from steady capacity, so it is outdated.
+		correction, drainTime = min(correction, 1), noisyDrainFactor*drainTime
+	}
+	target := b.tuning.Utilization * max(capacity*correction, b.occupancy.estimateFromIdleWorkers(now))
 	if b.stability.followsGains(now) {
 		target += gain
 	}

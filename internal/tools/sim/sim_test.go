@@ -103,14 +103,18 @@ func TestFalseClaimsDoNotDistortShedding(t *testing.T) {
 
 // The loss and the return of the workers alone cause 0.09 transitions per minute.
 func TestNoisyShortJobsDoNotFlapTheLine(t *testing.T) {
-	runWithSeeds(t, "short-jobs", 1, func(t *testing.T, plan *scenario.Plan) {
+	check := func(t *testing.T, plan *scenario.Plan) {
 		parameters := NewDefaultParameters()
 		require.NoError(t, parameters.SetValue("model.encode_noise=0.7"))
 		result := runPlan(t, plan, Options{Parameters: parameters})
 		require.Empty(t, result.Violations)
 		require.Less(t, result.TransitionsPerMinute, 0.2)
 		require.Greater(t, result.CapacityShare, 0.8)
-	})
+	}
+	runWithSeeds(t, "short-jobs", 1, check)
+	for _, seed := range []int64{16, 21, 36} { // In these, the occupancy's correction is about 1.1 at the loss.
+		check(t, expandScenario(t, "short-jobs", scenario.Options{Scale: 1, Seed: &seed}))
+	}
 }
 
 func TestPoolWithFewerWorkersThanServersKeepsTheLowestRendition(t *testing.T) {
