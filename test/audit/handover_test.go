@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"net/http"
 	"time"
 
@@ -54,7 +55,11 @@ func (i *injector) interruptHandover(server *localcluster.Server, interrupt func
 	const minShardCount = 18
 	var initialCount int
 	// The weight of a server that earlier faults have made slow twice takes minutes to return.
-	waitUntil(i.t, 6*time.Minute, "the server has its share of the shards", func() bool {
+	waitUntil(i.t, 6*time.Minute, "the server has its full weight", func() bool {
+		metrics := i.cluster.sendAdmin(server.Index, http.MethodGet, "/metrics", "").body
+		return bytes.Contains(metrics, []byte("\nsparecast_server_weight 1\n")) || i.countShards(server) >= minShardCount
+	})
+	waitUntil(i.t, 30*time.Second, "the server has its share of the shards", func() bool {
 		initialCount = i.countShards(server)
 		return initialCount >= minShardCount
 	})
