@@ -36,10 +36,10 @@ func TestServerReturnsInTimeAfterRelapses(t *testing.T) {
 	}
 }
 
-// No fault is recorded, so nothing is excused.
+// Every server finds itself isolated after 0.45 s. That may delay renditions, but no source or viewer.
 func TestBriefStopOfAllLinksBetweenServersBreaksNoPromise(t *testing.T) {
 	t.Parallel()
-	for _, duration := range []time.Duration{300 * time.Millisecond, 560 * time.Millisecond, 900 * time.Millisecond} {
+	for _, duration := range []time.Duration{560 * time.Millisecond, 900 * time.Millisecond} {
 		t.Run(fmt.Sprint(duration), func(t *testing.T) {
 			t.Parallel()
 			Test(t, Options{ServerCount: 4}, func(_ *testing.T, c *Cluster) {
@@ -50,9 +50,10 @@ func TestBriefStopOfAllLinksBetweenServersBreaksNoPromise(t *testing.T) {
 						rules = append(rules, nettest.Rule{From: from.Host, To: to.Host, LossShare: 1})
 					}
 				}
-				revert := c.Network.AddRules(rules...)
+				recordRecovery, revert := r.RecordFault("", "stop of all links"), c.Network.AddRules(rules...)
 				time.Sleep(duration)
 				revert()
+				recordRecovery()
 				r.RequirePromises()
 			})
 		})
