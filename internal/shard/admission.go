@@ -44,7 +44,7 @@ func (m *Manager) ListLiveChannels() (channels []admission.LiveChannel) {
 
 // appendLiveChannels requires the mutex.
 func (s *shard) appendLiveChannels(channels []admission.LiveChannel) []admission.LiveChannel {
-	for id, state := range s.channels {
+	for id, state := range s.activeChannels {
 		if state.log.IsLive() {
 			channels = append(channels, admission.LiveChannel{ID: id, SegmentSize: state.log.GetSegmentSize(), HasLowLatency: state.log.HasLowLatency()})
 		}

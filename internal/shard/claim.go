@@ -157,6 +157,7 @@ func (m *Manager) serveShard(s *shard, previousOwner cluster.ServerID, isFailove
 	// The shard is published first, so that a result that arrives at once finds it.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.activeChannels = maps.Clone(s.channels)
 	m.shards[s.index].Store(s)
 	view, _ := m.options.Membership.GetView()
 	now := m.options.Now()

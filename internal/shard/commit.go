@@ -134,6 +134,7 @@ func (m *Manager) applyProposal(p *proposal, commit timeline.Commit) error {
 		if err := s.applyRecord(record, commit); err != nil {
 			return err
 		}
+		s.activateChannel(record.Channel)
 		m.metrics.countRecord(record)
 		if m.options.OnRecord != nil {
 			m.options.OnRecord(record, commit.ConfirmedAt)
@@ -160,7 +161,7 @@ func (m *Manager) applyProposal(p *proposal, commit timeline.Commit) error {
 func (s *shard) endOutage(now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, state := range s.channels {
+	for _, state := range s.activeChannels {
 		state.log.EndOutage(now)
 	}
 }

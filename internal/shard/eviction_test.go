@@ -102,6 +102,14 @@ func TestIdleServersVisitNoChannelWhoseBroadcastHasEnded(t *testing.T) {
 		}
 		c.pollArchiveWork(evictionTestRetention - 30*time.Second)
 		require.Equal(t, channelCount, c.countResidentChannels(), "a ban or a clip can still need their histories")
+		for _, server := range c.servers {
+			for _, s := range server.listShards() {
+				s.mutex.Lock()
+				activeCount := len(s.activeChannels)
+				s.mutex.Unlock()
+				require.Zero(t, activeCount, "no commit visits them")
+			}
+		}
 		c.pollArchiveWork(2 * time.Minute)
 		lookupCount.Store(0)
 		c.pollArchiveWork(30 * time.Second)

@@ -20,7 +20,7 @@ func (s *shard) appendPublishers(publishers []channel.Publisher, now time.Durati
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ownerKey := formatKey(ownerPrefix, s.index)
-	for id, state := range s.channels {
+	for id, state := range s.activeChannels {
 		if health := state.log.MeasureHealth(now); health != nil && state.log.IsAnnounced() {
 			publishers = append(publishers, channel.Publisher{
 				ID: id, Name: state.name, Broadcast: state.log.GetAnnouncedBroadcast(), Health: *health, OwnerKey: ownerKey, Epoch: s.epoch,

@@ -54,7 +54,7 @@ func (c *recentCommits) computeAppendLeadTime(leadTime time.Duration) time.Durat
 func (s *shard) closeEntriesEarly(now, deadlineLeadTime, appendLeadTime time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, state := range s.channels {
+	for _, state := range s.activeChannels {
 		state.log.CloseEntriesEarly(now, deadlineLeadTime, appendLeadTime)
 	}
 }

@@ -44,7 +44,7 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 	p = &proposal{shard: s}
 	hasNewFloor := m.raiseFloor(s, now)
 	created := m.proposeRequests(p, now)
-	for _, state := range s.channels {
+	for _, state := range s.activeChannels {
 		if state.log.IsSealing() {
 			settings, _ := m.options.Registry.GetChannel(state.id) // Without it, the channel is about to be deleted.
 			settings.ID = state.id
@@ -54,9 +54,11 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 	}
 	p.records = slices.DeleteFunc(p.records, func(r timeline.Record) bool { return s.channels[r.Channel].isDeleted })
 	m.proposeRecordings(p)
-	for _, state := range s.channels {
+	for _, state := range s.activeChannels {
 		if state.isDeleted {
 			p.records = append(p.records, timeline.Record{Kind: timeline.KindDelete, Channel: state.id})
+		} else if state.log.IsIdle() && len(state.recordings.ListRecordings()) == 0 {
+			delete(s.activeChannels, state.id)
 		}
 	}
 	m.proposeEvictions(p, now)
@@ -92,7 +94,7 @@ func (m *Manager) raiseFloor(s *shard, now time.Duration) bool {
 	}
 	s.nextFloorAt = now + floorInterval
 	floor := m.getRevisionAt(maxUploadAge)
-	for _, state := range s.channels {
+	for _, state := range s.activeChannels {
 		floor = state.log.FindOldestRevision(floor)
 	}
 	isHigher := floor > s.head.floor
@@ -144,6 +146,7 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		if hasRecord[state.id] = len(records) > 0; len(records) > 0 && !isKnown {
 			s.channels[state.id], created = state, append(created, state)
 		}
+		s.activateChannel(state.id)
 		p.records, p.requests = append(p.records, records...), append(p.requests, r)
 		return true
 	})

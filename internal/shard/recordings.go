@@ -43,7 +43,11 @@ func (m *Manager) ListArchiveWork(ctx context.Context, retention time.Duration, 
 	for _, s := range shards {
 		bannedWindows := map[channel.ID]timeline.WindowID{}
 		s.mutex.Lock()
-		for id, state := range s.channels {
+		channels := s.activeChannels
+		if now := m.options.Now(); now >= s.nextHistoryCheckAt {
+			channels, s.nextHistoryCheckAt = s.channels, now+sweepInterval
+		}
+		for id, state := range channels {
 			if state.recordings.HasRecents(state.log) && s.hasCurrentRegistry.Load() {
 				settings, _ := m.getBanSettings(state)
 				cutoffs := recording.Cutoffs{IsExpired: func(revision int64) bool { return isExpired(object.Key{Channel: id, Revision: revision}) }}
@@ -236,6 +240,7 @@ func (m *Manager) proposeBan(p *proposal, state *channelState, submitted *record
 		p.records, size = append(p.records, record), len(record.Payload)
 	case isDue:
 		state.recordings.ApplyBan(change)
+		p.shard.activateChannel(state.id)
 	}
 	return size
 }

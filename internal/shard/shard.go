@@ -24,8 +24,10 @@ type shard struct {
 	mutex      sync.Mutex
 	isReleased bool
 	channels   map[channel.ID]*channelState
-	requests   []*request
-	openJobs   map[job.ID]openJob
+	// activeChannels are those of channels that each commit visits. The others are idle, and have at most a history.
+	activeChannels map[channel.ID]*channelState
+	requests       []*request
+	openJobs       map[job.ID]openJob
 	// recordingChanges wait for the next commit.
 	recordingChanges []recordingChange
 	// hasCurrentRegistry is set once the registry's mirror has every write that preceded the claim.
@@ -42,8 +44,9 @@ type shard struct {
 	firstPosition int64             // Of the log.
 	snapshot      *snapshotProgress // Nil between snapshots.
 
-	nextEvictionAt   time.Duration
-	evictionRevision int64 // Of the newest applied eviction in this epoch.
+	nextHistoryCheckAt time.Duration
+	nextEvictionAt     time.Duration
+	evictionRevision   int64 // Of the newest applied eviction in this epoch.
 }
 
 type channelState struct {
@@ -80,6 +83,15 @@ func (c *channelState) notifyWaiters(record *timeline.Record) {
 			close(waiters)
 			c.changed[index] = nil
 		}
+	}
+}
+
+// activateChannel must follow every change of a channel's state, and its addition or removal.
+func (s *shard) activateChannel(id channel.ID) {
+	if state := s.channels[id]; state != nil {
+		s.activeChannels[id] = state
+	} else {
+		delete(s.activeChannels, id)
 	}
 }
 

@@ -44,5 +44,6 @@ func (s *shard) markDeleted(id channel.ID) {
 	defer s.mutex.Unlock()
 	if state := s.channels[id]; state != nil && !state.recordings.HasEvidence() { // A later sweep returns to it.
 		state.isDeleted = true
+		s.activateChannel(id)
 	}
 }
