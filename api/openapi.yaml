@@ -1541,6 +1541,7 @@ components:
               id: {type: string}
               channel: {$ref: "#/components/schemas/Name"}
               evidence: {type: object, description: "As in `recordings`, for evidence of a deleted channel, which admins can still export."}
+              original: {type: boolean, description: "The cluster that created it has deleted it. Without this, a restore into that cluster keeps it."}
         unverified_bans: {type: array, items: {type: string}, description: "Channels whose shard did not answer, so that `withdrawn` may lack their latest ban."}
         unfinished_recordings:
           type: array

@@ -33,6 +33,8 @@ type ItemRef struct {
 	ChannelName string       `json:"channel"`
 	// Evidence is the item, if only its channel was deleted. Admins can read it until its purge.
 	Evidence *catalog.Item `json:"evidence,omitempty"`
+	// IsOriginal says that the cluster that created the item has deleted it, and not a restored copy.
+	IsOriginal bool `json:"original,omitempty"`
 }
 
 // applyReadableBans is applyBans in place, except that a failed shard fails only its channels, whose names it returns.
@@ -92,6 +94,7 @@ func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 			if isDeleted && isListedForAdmins(item, true) {
 				ref.Evidence = item
 			}
+			ref.IsOriginal = !item.IsInherited()
 			backup.Deleted = append(backup.Deleted, ref)
 		case item.State == catalog.StateReady:
 			backup.Recordings = append(backup.Recordings, s.describeAccess(item))

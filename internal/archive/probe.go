@@ -16,12 +16,36 @@ const markerRenewalInterval = 12 * time.Hour
 // failedRead stays in the status until its file can be read or is gone.
 type failedRead struct{ key, message string }
 
+// failedUpload stays in the status until an upload of half its size succeeds, or its file is not in the spool. A nearly
+// full archive still takes the probe.
+type failedUpload struct {
+	key, message string
+	size         int64
+	failedAt     time.Duration
+}
+
+func (s *storage) recordUpload(ctx context.Context, key string, size int64, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.failedUpload.Store(&failedUpload{key, err.Error(), size, monotonic.Now()})
+	} else if failed := s.failedUpload.Load(); err == nil && failed != nil && size >= failed.size/2 {
+		s.failedUpload.CompareAndSwap(failed, nil)
+	}
+}
+
+func (s *storage) forgetFailedUpload(ctx context.Context) {
+	// The file may still be on its way to the spool.
+	if failed := s.failedUpload.Load(); failed != nil && monotonic.Now() > failed.failedAt+timing.Failover && s.spool.Check(ctx, failed.key) != nil {
+		s.failedUpload.CompareAndSwap(failed, nil)
+	}
+}
+
 // runProbes finds out when the archive fails and when it works again, also while nothing is recorded.
 func (s *storage) runProbes(ctx context.Context, probeDirectory string) {
 	var verifyAt, versioningCheckAt time.Duration
 	isProbed, renewAt := false, monotonic.Now()+markerRenewalInterval
 	for isRunning := true; isRunning; isRunning = monotonic.Sleep(ctx, timing.Failure) {
 		s.retryFailedRead(ctx)
+		s.forgetFailedUpload(ctx)
 		now, needsProbe := monotonic.Now(), !isProbed || s.failure.Load() != nil
 		if !needsProbe && now < verifyAt {
 			continue

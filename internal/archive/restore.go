@@ -181,7 +181,7 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 }
 
 // inheritHiding hides a clip if the catalog has its recording as withdrawn or deleted, and reports whether that has changed it.
-// A restore deletes none of the cluster's own items, so those are only withdrawn.
+// The cluster's own clips are only withdrawn, because the recording may have been deleted in a copy.
 func (s *Service) inheritHiding(clip *catalog.Item) (isChanged bool) {
 	switch parent := s.catalog.FindItem(clip.Parent); {
 	case parent == nil || clip.DeletedAt != 0:
@@ -245,10 +245,10 @@ func (s *Service) storeRestoredItems(ctx context.Context, items []*catalog.Item,
 }
 
 // restoreDeletions stores the deleted items that still have files, so that they are purged and no older backup revives them.
-// It leaves the cluster's own items alone, because their deletion in a backup happened in a copy of the cluster.
+// It deletes one of the cluster's own items only if the cluster itself had done so, before a recovery lost that commit.
 func (s *Service) restoreDeletions(ctx context.Context, refs []ItemRef) error {
 	isAffected := func(item *catalog.Item, ref ItemRef) bool {
-		return item == nil || item.IsInherited() && (item.IsListed() || ref.Evidence == nil && isListedForAdmins(item, true))
+		return item == nil || (item.IsInherited() || ref.IsOriginal) && (item.IsListed() || ref.Evidence == nil && isListedForAdmins(item, true))
 	}
 	var names []string
 	for _, ref := range refs {

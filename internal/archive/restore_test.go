@@ -112,6 +112,17 @@ func TestRestoredCopyPurgesInheritedFilesOnlyAfterTheConfirmation(t *testing.T) 
 	require.Equal(t, []recording.ID{kept}, restored.runPurge(7*day))
 }
 
+func TestRestoreRepeatsADeletionThatARecoveryHasLost(t *testing.T) {
+	original := newFixture(t)
+	recovered := original.newCopy()
+	for _, f := range []*fixture{original, recovered} {
+		f.addRecording(1, 0)
+	}
+	require.NoError(t, original.DeleteItem(t.Context(), recording.ID(1).String()))
+	recovered.restoreBackup(original.copyBackup(), RestoreOptions{})
+	require.False(t, recovered.catalog.FindItem(1).IsListed())
+}
+
 func TestRestoresInAnyOrderRevealNothing(t *testing.T) {
 	const banned, deleted, kept recording.ID = 1, 2, 3
 	original := newFixture(t)

@@ -42,6 +42,7 @@ type storage struct {
 	// failure is the error of a request since the last successful probe, or nil. While it is set, the spool is asked first.
 	failure          atomic.Pointer[string]
 	failedRead       atomic.Pointer[failedRead]
+	failedUpload     atomic.Pointer[failedUpload]
 	keepsPurgedFiles atomic.Bool
 	// unknownDirectories are some of those with local copies whose item the catalog lacks.
 	unknownDirectories atomic.Pointer[[]string]
@@ -60,7 +61,7 @@ func newStorage(options Options, items *catalog.Catalog, metrics *metrics) *stor
 }
 
 func (s *storage) getFailure() string {
-	return cmp.Or(*cmp.Or(s.failure.Load(), new("")), cmp.Or(s.failedRead.Load(), &failedRead{}).message)
+	return cmp.Or(*cmp.Or(s.failure.Load(), new("")), cmp.Or(s.failedRead.Load(), &failedRead{}).message, cmp.Or(s.failedUpload.Load(), &failedUpload{}).message)
 }
 
 func (s *storage) isBucketHealthy() bool { return s.bucket != nil && s.failure.Load() == nil }
@@ -75,6 +76,7 @@ func (s *storage) putInBucket(ctx context.Context, key string, content *io.Secti
 	err := s.confirmMarker(ctx)
 	if err == nil {
 		err = s.bucket.Upload(ctx, key, content)
+		s.recordUpload(ctx, key, content.Size(), err)
 	}
 	if err == nil {
 		err = s.confirmMarker(ctx)
