@@ -562,3 +562,7 @@ Its viewers now stall through HTTP/2's flow control, and it runs alone. It also 
 `TestStalledTransfersHoldBoundedMemoryAndGiveWay` and the origin's fixtures follow new signatures, with the same workloads and assertions.
 
 `TestBalancerKeepsAStreamWhoseServerReadsSlowly` is no expected failure any more. [The fix](bugs/balancer-cuts-low-bitrate-file.md) is in the server, so its mock now reads through package `socket`, and `tcp-ut` is 5 s instead of 1 s, so that a busy machine cannot fail it. Its stream still lasts 20 s, at 1 kB/s.
+
+## Ended channels
+
+`TestIdleServersVisitNoChannelWhoseBroadcastHasEnded` is no longer an expected failure. It now polls the shards as the archive does, which expires the histories, and allows no visit instead of one per channel.
