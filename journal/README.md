@@ -122,6 +122,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 ## Overload and operations
 
 - [live-settings](live-settings.md): settings and certificates without a restart
+- [metadata-at-scale](metadata-at-scale.md): loading mirrors, lists, and an audit of work that grows with stored data
 - [pool-usage](pool-usage.md): stream health, the worker list and core-seconds
 - [admission](admission.md): refusing broadcasts from measured load
 - [overload](overload.md): saturated disks and links

@@ -566,3 +566,12 @@ Its viewers now stall through HTTP/2's flow control, and it runs alone. It also 
 ## Ended channels
 
 `TestIdleServersVisitNoChannelWhoseBroadcastHasEnded` is no longer an expected failure. It now polls the shards as the archive does, which expires the histories, and allows no visit instead of one per channel.
+
+## Metadata at scale
+
+| Test | Change |
+| --- | --- |
+| `TestSnapshotReplacesTheMirror` | It gave one key two values at one revision, which no store does. Each entry now has its own revision; the assertions are the same. |
+| `TestDirectoryRequestCostsNothingPerOfflineChannel` | No longer an expected failure, with the same limits. It measures the process, so it runs alone and collects garbage first. |
+| `TestWatchReadsALargeSnapshotInPages` | No longer an expected failure, and stricter: 25 reads instead of two. |
+| Two tests of viewer counts | They read through the index, because `VisitChannels` is deleted. |

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/benchmarks/internal/cputime"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -126,7 +127,7 @@ func measureRates(ctx context.Context, o options, cluster *localcluster.Cluster,
 
 // listChannelNames returns the most watched channel first.
 func listChannelNames(ctx context.Context, client *admin.Client) (names []string, err error) {
-	for query := (admin.ChannelQuery{Order: admin.OrderByViewers}); ; {
+	for query := (admin.ChannelQuery{Order: registry.OrderByViewers}); ; {
 		page, err := client.ListChannels(ctx, query)
 		if err != nil {
 			return nil, fmt.Errorf("list the channels: %w", err)

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
@@ -34,7 +35,7 @@ func describeChannelState(channel admin.Channel) string {
 
 func printChannelList(w io.Writer, page admin.ChannelPage) {
 	fmt.Fprintln(w, "CHANNEL\tSTATE\tVIEWERS\tPRIORITY\tPROTECTED")
-	slices.SortFunc(page.Channels, func(a, b admin.Channel) int { return admin.CompareNames(a.Name, b.Name) })
+	slices.SortFunc(page.Channels, func(a, b admin.Channel) int { return channel.CompareNames(a.Name, b.Name) })
 	for _, channel := range page.Channels {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%t\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority, channel.Protected)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
 
@@ -52,7 +53,7 @@ func printStatus(w io.Writer, status admin.Status) {
 
 func printStatusTables(w io.Writer, status admin.Status) {
 	fmt.Fprintln(w, "\nSERVER\tSTATE\tZONE\tSHARDS\tWORKERS\tURL")
-	slices.SortFunc(status.Servers, func(a, b admin.ServerStatus) int { return admin.CompareNames(a.Name, b.Name) })
+	slices.SortFunc(status.Servers, func(a, b admin.ServerStatus) int { return channel.CompareNames(a.Name, b.Name) })
 	for _, server := range status.Servers {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", server.Name, describeServerState(server, status), cmp.Or(server.Zone, "-"), server.ShardCount, server.WorkerCount, server.URL)
 	}

@@ -209,9 +209,11 @@ func (s *server) buildHandlers() (err error) {
 		IsEnabled:      func() bool { return s.hasWebhook() && s.format.GetVersion() >= 4 }, // A controller of release 0.3 supersedes no event.
 		ListPublishers: s.shards.ListPublishers, IsLive: s.registry.IsLive, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,
 	})
+	s.statusReads = s.newStatusReads()
 	s.admin, err = admin.NewHandler(admin.Options{
 		DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder,
 		GetLatencyMode: s.getLatencyMode, ResolveSettings: s.describeSettings, Lenders: lenders{s.usage, s}, Logger: s.logger,
+		RunListing: s.pacer.RunListing, MaxListingBytes: s.capacity.heapBytes / 16,
 	})
 	return err
 }

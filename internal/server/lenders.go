@@ -10,8 +10,9 @@ import (
 
 var listWorkers = peer.Method[lending.WorkerQuery, lending.WorkerPage]("/peer/v1/server/workers")
 
-func (s *server) listWorkers(_ context.Context, query lending.WorkerQuery) (lending.WorkerPage, error) {
-	return s.dispatcher.ListWorkers(query), nil
+func (s *server) listWorkers(ctx context.Context, query lending.WorkerQuery) (page lending.WorkerPage, _ error) {
+	err := s.pacer.RunListing(ctx, func() { page = s.dispatcher.ListWorkers(query) })
+	return page, err
 }
 
 // lenders implements admin.Lenders.

@@ -91,12 +91,27 @@ func classifyWorkerRequest(r *http.Request) admission.Class {
 	return admission.ClassSheddable
 }
 
+// classifyAdminRequest keeps requests without a credential, and a site's reads, from using up the share of a ban.
+func (s *server) classifyAdminRequest(r *http.Request) admission.Class {
+	token := httpapi.GetBearerToken(r)
+	isAdmin := s.registry.IsAdminToken(token)
+	switch {
+	case isAdmin && (r.Method != http.MethodGet && r.Method != http.MethodHead || r.URL.Path == "/v1/status"):
+		return admission.ClassAdmin
+	case r.URL.Path == "/metrics" && r.Header[publicHeader] == nil && (isAdmin || s.acceptsOriginSecret(token) || s.acceptsOriginSecret(r.Header.Get(originSecretHeader))):
+		return admission.ClassAdmin
+	case isAdmin || s.registry.IsReadToken(token):
+		return admission.ClassAPIRead
+	}
+	return admission.ClassAnonymous
+}
+
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.registerPlaybackRoutes(playbackRouter{router, s})
 	s.ingest.RegisterRoutes(publisherRouter{cutOffRouter{router, s}, s.steering})
 	s.dispatcher.RegisterRoutes(pacedRouter{router, s.pacer, classifyWorkerRequest})
-	router = pacedRouter{router, s.pacer, func(*http.Request) admission.Class { return admission.ClassAdmin }}
+	router = pacedRouter{router, s.pacer, s.classifyAdminRequest}
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
 	router.HandleFunc("OPTIONS /v1/channels/{channel}/health", admin.ServeHealthPreflight)

@@ -34,6 +34,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 	"github.com/pocket-arena/sparecast/internal/operations/usage"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
+	"github.com/pocket-arena/sparecast/internal/platform/batch"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
@@ -57,32 +58,33 @@ type server struct {
 	peerClient  *http.Client
 	dialer      *peer.Dialer
 
-	metadata   Metadata
-	format     wire.Format
-	health     *health.Monitor
-	membership *membership.Tracker
-	addresses  membership.Addresses
-	clock      *wallclock.Clock
-	registry   *registry.Registry
-	replica    *replica.Replica
-	dispatcher *dispatch.Dispatcher
-	controller *controller.Controller
-	shards     *shard.Manager
-	router     *routing.Router
-	admission  *admission.Controller
-	pacer      *admission.Pacer
-	steering   *admission.Steering
-	origin     *origin.Origin
-	spool      *spool.Spool
-	archive    *archive.Service
-	thumbnails *thumbnail.Store
-	ingest     *ingest.Service
-	admin      *admin.Handler
-	history    dashboard.History
-	outcomes   outcomes.Log
-	usage      *usage.Ledger
-	reporter   *webhook.Reporter
-	webhooks   *webhook.Sender // Nil without a webhook secret.
+	metadata    Metadata
+	format      wire.Format
+	health      *health.Monitor
+	membership  *membership.Tracker
+	addresses   membership.Addresses
+	clock       *wallclock.Clock
+	registry    *registry.Registry
+	replica     *replica.Replica
+	dispatcher  *dispatch.Dispatcher
+	controller  *controller.Controller
+	shards      *shard.Manager
+	router      *routing.Router
+	admission   *admission.Controller
+	pacer       *admission.Pacer
+	steering    *admission.Steering
+	origin      *origin.Origin
+	spool       *spool.Spool
+	archive     *archive.Service
+	thumbnails  *thumbnail.Store
+	ingest      *ingest.Service
+	admin       *admin.Handler
+	statusReads *batch.Group[struct{}, []byte]
+	history     dashboard.History
+	outcomes    outcomes.Log
+	usage       *usage.Ledger
+	reporter    *webhook.Reporter
+	webhooks    *webhook.Sender // Nil without a webhook secret.
 
 	isStarted    atomic.Bool
 	sourceCount  atomic.Int64  // Saved by the owned shards since the last sample of the load.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,12 +13,16 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/batch"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
+
+const minStatusInterval = timing.Tick
 
 // serverReport is what one server contributes to the cluster's status.
 type serverReport struct {
@@ -55,7 +60,19 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 
 func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	s.setPlaybackCookie(w, r)
-	httpapi.WriteJSON(w, http.StatusOK, s.collectStatus(r.Context()))
+	if content, err := s.statusReads.Do(r.Context(), struct{}{}); err != nil {
+		admin.WriteError(w, err)
+	} else {
+		httpapi.WriteEncodedJSON(w, http.StatusOK, content)
+	}
+}
+
+// newStatusReads lets concurrent requests share the calls to all servers, which pass no gate.
+func (s *server) newStatusReads() *batch.Group[struct{}, []byte] {
+	return batch.NewGroup(minStatusInterval, 2*minStatusInterval, func([]struct{}) ([][]byte, error) {
+		content, err := json.Marshal(s.collectStatus(s.lifetime))
+		return [][]byte{content}, err
+	})
 }
 
 // collectStatus works without a quorum, and with unreachable servers.
@@ -96,13 +113,13 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	}
 	status.CutLine.Description = status.DescribeCutLine()
 	for _, pool := range s.registry.GetPools() {
-		poolStatus := admin.PoolStatus{Pool: pool}
-		for _, usage := range load.Pools {
-			if usage.Name == pool.Name {
-				poolStatus.WorkerCount, poolStatus.SlotCount, poolStatus.Capacity = usage.WorkerCount, usage.SlotCount, usage.Capacity
-			}
+		status.Pools = append(status.Pools, admin.PoolStatus{Pool: pool})
+	}
+	for _, usage := range load.Pools {
+		if index, isFound := slices.BinarySearchFunc(status.Pools, usage.Name, func(pool admin.PoolStatus, name string) int { return strings.Compare(pool.Name, name) }); isFound {
+			pool := &status.Pools[index]
+			pool.WorkerCount, pool.SlotCount, pool.Capacity = usage.WorkerCount, usage.SlotCount, usage.Capacity
 		}
-		status.Pools = append(status.Pools, poolStatus)
 	}
 	for serverIndex, server := range status.Servers {
 		status.Servers[serverIndex].State = status.DescribeServerState(server)

@@ -76,38 +76,54 @@ func New(store kv.Store, format *wire.Format, logger *slog.Logger) *Catalog {
 func (c *Catalog) Run(ctx context.Context) { c.store.Watch(ctx, keyPrefix, c.applyChange) }
 
 func (c *Catalog) applyChange(change kv.Change) {
+	var items map[recording.ID]*Item
+	var lists map[listKey][]*Item
+	if change.IsSnapshot {
+		items, lists = c.decodeSnapshot(change.Entries) // It takes seconds for millions of items, so readers keep the previous one.
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if change.IsSnapshot {
-		c.items, c.lists = make(map[recording.ID]*Item, len(change.Entries)), map[listKey][]*Item{}
+		c.items, c.lists = items, lists
 	}
 	for _, entry := range change.Entries {
 		if entry.Key == purgeStateKey {
 			c.purgeState, _ = decodePurgeState(entry) // EditPurgeState reports the error.
-		}
-		var id recording.ID
-		if id.UnmarshalText([]byte(strings.TrimPrefix(entry.Key, itemPrefix))) != nil {
+		} else if change.IsSnapshot {
 			continue
-		}
-		item, err := decodeItem(entry)
-		if err != nil {
-			c.logger.Error("ignoring a malformed item of the archive's catalog", "key", entry.Key, "error", err)
-		}
-		if !change.IsSnapshot {
+		} else if id, item := c.decodeEntry(entry); id != 0 {
 			c.replaceItem(c.items[id], item)
-		} else if item != nil {
-			key := item.getListKey()
-			c.items[id], c.lists[key] = item, append(c.lists[key], item)
-		}
-	}
-	if change.IsSnapshot {
-		for _, list := range c.lists {
-			slices.SortFunc(list, func(a, b *Item) int { return a.compareCursor(b.GetCursor()) })
 		}
 	}
 	c.revision = change.Revision
 	close(c.advanced)
 	c.advanced = make(chan struct{})
+}
+
+// decodeEntry returns ID 0 for the key of no item, and nil for an absent or malformed item.
+func (c *Catalog) decodeEntry(entry kv.Entry) (id recording.ID, _ *Item) {
+	if id.UnmarshalText([]byte(strings.TrimPrefix(entry.Key, itemPrefix))) != nil {
+		return 0, nil
+	}
+	item, err := decodeItem(entry)
+	if err != nil {
+		c.logger.Error("ignoring a malformed item of the archive's catalog", "key", entry.Key, "error", err)
+	}
+	return id, item
+}
+
+func (c *Catalog) decodeSnapshot(entries []kv.Entry) (map[recording.ID]*Item, map[listKey][]*Item) {
+	items, lists := make(map[recording.ID]*Item, len(entries)), map[listKey][]*Item{}
+	for _, entry := range entries {
+		if id, item := c.decodeEntry(entry); item != nil {
+			key := item.getListKey()
+			items[id], lists[key] = item, append(lists[key], item)
+		}
+	}
+	for _, list := range lists {
+		slices.SortFunc(list, func(a, b *Item) int { return a.compareCursor(b.GetCursor()) })
+	}
+	return items, lists
 }
 
 // replaceItem accepts nil for either item.

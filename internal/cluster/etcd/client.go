@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -36,11 +37,7 @@ func (s *Store) List(ctx context.Context, prefix string) ([]kv.Entry, int64, err
 	if err != nil {
 		return nil, 0, err
 	}
-	var entries []kv.Entry
-	for _, item := range response.Responses[0].GetResponseRange().Kvs {
-		entries = append(entries, convertEntry(item))
-	}
-	return entries, response.Header.Revision, nil
+	return convertEntries(response.Responses[0].GetResponseRange().Kvs), response.Header.Revision, nil
 }
 
 func buildRangeOperation(start, end []byte) *pb.RequestOp {
@@ -113,6 +110,14 @@ func computePrefixRange(prefix string) (start, end []byte) {
 
 func convertEntry(item *mvccpb.KeyValue) kv.Entry {
 	return kv.Entry{Key: string(item.Key), Value: item.Value, Revision: item.ModRevision}
+}
+
+func convertEntries(items []*mvccpb.KeyValue) (entries []kv.Entry) {
+	entries = slices.Grow(entries, len(items))
+	for _, item := range items {
+		entries = append(entries, convertEntry(item))
+	}
+	return entries
 }
 
 func convertSingleEntry(key string, response *pb.RangeResponse) kv.Entry {

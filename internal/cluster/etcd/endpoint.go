@@ -68,18 +68,11 @@ func (s *Store) newEndpoint(member Member) (*endpoint, error) {
 
 func (e *endpoint) penalize() { e.penaltyEnd.Store(new(time.Now().Add(penaltyDuration))) }
 
-func (e *endpoint) getLocalKV() pb.KVServer {
+func (e *endpoint) runTransaction(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if e.local != nil {
 		if i := e.local.instance.Load(); i != nil {
-			return i.kv
+			return i.runTransaction(ctx, request)
 		}
-	}
-	return nil
-}
-
-func (e *endpoint) runTransaction(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if server := e.getLocalKV(); server != nil {
-		return server.Txn(ctx, request)
 	}
 	return pb.NewKVClient(e.connection).Txn(addVersionHeader(ctx), request)
 }

@@ -44,7 +44,7 @@ func readVersionHeader(ctx context.Context) byte {
 }
 
 // interceptCall fences the callers that are older than this member, and confines etcd's panics.
-func interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
+func (i *instance) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
 	err = recoverPanic(func() (err error) {
 		transaction, isTransaction := request.(*pb.TxnRequest)
 		if version := readVersionHeader(ctx); isTransaction && version < wire.LatestVersion && !writesSettings(transaction) {
@@ -53,6 +53,8 @@ func interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, ha
 				typed, _ := response.(*pb.TxnResponse)
 				return typed, err
 			})
+		} else if isTransaction && isPageRead(transaction) {
+			response, err = i.runTransaction(ctx, transaction)
 		} else {
 			response, err = handle(ctx, request)
 		}

@@ -139,7 +139,7 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 	i.updateObservation()
 	g.startServer(i.server, &i.checkpointMutex)
 	i.kv = v3rpc.NewKVServer(i.server)
-	i.clients = v3rpc.Server(i.server, serverTLS, interceptCall, grpc.ConnectionTimeout(handshakeTimeout),
+	i.clients = v3rpc.Server(i.server, serverTLS, i.interceptCall, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
 	routes := http.NewServeMux()

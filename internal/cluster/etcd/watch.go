@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 )
 
@@ -41,6 +40,7 @@ type watcher struct {
 	// response can never suppress an event.
 	appliedRevision int64
 	stalledLimit    int
+	load            *snapshotLoad // Gets the changes instead of apply, until its snapshot is complete.
 }
 
 // Watch implements kv.Store.
@@ -49,13 +49,8 @@ func (s *Store) Watch(ctx context.Context, prefix string, apply func(kv.Change))
 	var previous *endpoint
 	for ctx.Err() == nil {
 		if w.revision == 0 {
-			entries, revision, err := s.List(ctx, prefix)
-			if err != nil {
-				monotonic.Sleep(ctx, decisionInterval)
-				continue
-			}
-			w.revision, w.appliedRevision = revision, revision
-			apply(kv.Change{Revision: revision, IsSnapshot: true, Entries: entries})
+			w.startSnapshot(ctx)
+			continue
 		}
 		endpoints := s.rankEndpoints(true)
 		if endpoints[0] == previous {
@@ -71,6 +66,24 @@ func (s *Store) Watch(ctx context.Context, prefix string, apply func(kv.Change))
 		default:
 			time.Sleep(decisionInterval)
 		}
+	}
+}
+
+// startSnapshot applies a snapshot of one page, and leaves a longer one to follow.
+func (w *watcher) startSnapshot(ctx context.Context) {
+	if w.load != nil {
+		w.load.cancel()
+		w.load = nil
+	}
+	start, _ := computePrefixRange(w.prefix)
+	first, err := w.store.readPage(ctx, w.prefix, start)
+	if err != nil {
+		return
+	}
+	if w.revision, w.appliedRevision = first.revision, first.revision; first.nextKey == nil {
+		w.apply(kv.Change{Revision: first.revision, IsSnapshot: true, Entries: first.entries})
+	} else {
+		w.load = w.store.startLoad(ctx, w.prefix, first)
 	}
 }
 
@@ -113,7 +126,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 			}
 		case <-ticker.C:
 			isCreated := streamGeneration != nil
-			if isCreated && stalledCount == 0 && skippedCount < maxSkippedCount && e.hasAppliedLocally(expectedRevision) {
+			if isCreated && w.load == nil && stalledCount == 0 && skippedCount < maxSkippedCount && e.hasAppliedLocally(expectedRevision) {
 				skippedCount, expectedRevision = skippedCount+1, w.store.revision.Load()
 				continue
 			}
@@ -192,9 +205,19 @@ func (w *watcher) applyResponse(response *pb.WatchResponse) error {
 			}
 			change.Entries = append(change.Entries, entry)
 		}
-		if change.Revision > w.appliedRevision {
-			w.revision, w.appliedRevision = change.Revision, change.Revision
+		if change.Revision <= w.appliedRevision {
+			continue
+		}
+		if w.revision, w.appliedRevision = change.Revision, change.Revision; w.load != nil {
+			w.load.addChange(change)
+		} else {
 			w.apply(change)
+		}
+	}
+	if w.load != nil {
+		if snapshot, isComplete := w.load.buildSnapshot(w.revision); isComplete {
+			w.load = nil
+			w.apply(snapshot)
 		}
 	}
 	return nil

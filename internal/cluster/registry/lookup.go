@@ -154,45 +154,11 @@ func (r *Registry) ReadChannel(ctx context.Context, name string) (VersionedChann
 	})
 }
 
-// VisitChannels calls visit for each current channel, in no order. visit must not write to the registry.
-func (r *Registry) VisitChannels(ctx context.Context, visit func(channel.Channel)) error {
-	_, err := readCurrent(ctx, r, func() (none struct{}, _ error) {
-		for record := range r.mirror.channels.iterate() {
-			if record.exists() {
-				visit(r.mirror.toChannel(record))
-			}
-		}
-		return none, nil
-	})
-	return err
-}
-
-// ChannelCounts summarizes the channels.
-type ChannelCounts struct {
-	Total    int `json:"total"`
-	Live     int `json:"live"`
-	Disabled int `json:"disabled"`
-}
-
-// CountChannels counts the channels in memory. It works without a quorum.
-func (r *Registry) CountChannels() (counts ChannelCounts) {
-	for record := range r.mirror.channels.iterate() {
-		if !record.exists() {
-			continue
-		}
-		counts.Total++
-		if record.Disabled {
-			counts.Disabled++
-		} else if r.IsLive(record.ID) {
-			counts.Live++
-		}
-	}
-	return counts
-}
-
 // IsLive reports, from memory, whether the channel is between its started and ended events.
-func (r *Registry) IsLive(id channel.ID) bool {
-	_, found := r.liveIDs.Load(id.String())
+func (r *Registry) IsLive(id channel.ID) bool { return r.mirror.isLive(id) }
+
+func (m *mirror) isLive(id channel.ID) bool {
+	_, found := m.liveStates.Load(id)
 	return found
 }
 
@@ -204,27 +170,32 @@ func (r *Registry) IsNameLive(name string) bool {
 
 // GetLiveState is IsLive with the start of the broadcast.
 func (r *Registry) GetLiveState(id channel.ID) (state channel.LiveState, isLive bool) {
-	value, isLive := r.liveIDs.Load(id.String())
+	value, isLive := r.mirror.liveStates.Load(id)
 	state, _ = value.(channel.LiveState)
 	return state, isLive
 }
 
-func (r *Registry) applyLiveChange(change kv.Change) {
+func (m *mirror) applyLiveChange(change kv.Change) {
 	present := map[any]bool{}
 	for _, entry := range change.Entries {
-		id := strings.TrimPrefix(entry.Key, channel.LiveKeyPrefix)
+		id, err := channel.ParseID(strings.TrimPrefix(entry.Key, channel.LiveKeyPrefix))
+		if err != nil {
+			continue
+		}
 		if present[id] = true; entry.Revision == 0 {
-			r.liveIDs.Delete(id)
+			m.liveStates.Delete(id)
 		} else {
 			var state channel.LiveState
 			_ = json.Unmarshal(entry.Value, &state) // Release 0.3 wrote no value.
-			r.liveIDs.Store(id, state)
+			m.liveStates.Store(id, state)
 		}
+		m.index.updateLive(id)
 	}
 	if change.IsSnapshot {
-		for id := range r.liveIDs.Range {
+		for id := range m.liveStates.Range {
 			if !present[id] {
-				r.liveIDs.Delete(id)
+				m.liveStates.Delete(id)
+				m.index.updateLive(id.(channel.ID))
 			}
 		}
 	}

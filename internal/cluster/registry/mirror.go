@@ -50,18 +50,20 @@ func (t *table[Record]) set(name string, record *Record) {
 }
 
 // apply never removes a record that the change retains, so lookups continue during a snapshot.
-func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
+func (t *table[Record]) apply(change kv.Change, m *mirror) {
 	present := map[string]bool{}
 	for _, entry := range change.Entries {
 		name, found := strings.CutPrefix(entry.Key, t.prefix)
 		if !found {
 			continue
 		}
-		present[name] = true
+		if present[name] = true; change.IsSnapshot && m.revisions[entry.Key] == entry.Revision {
+			continue // Lookups wait for the mutex, and 300,000 channels take seconds to decode.
+		}
 		var record *Record
 		if entry.Revision != 0 {
 			if err := json.Unmarshal(entry.Value, &record); err != nil {
-				logger.Error("ignoring a malformed registry record", "prefix", t.prefix, "revision", entry.Revision, "error", err)
+				m.logger.Error("ignoring a malformed registry record", "prefix", t.prefix, "revision", entry.Revision, "error", err)
 				continue
 			}
 			if revised, hasRevision := any(record).(interface{ setRevision(int64) }); hasRevision && record != nil {
@@ -88,7 +90,9 @@ type mirror struct {
 	getTime func() time.Time
 
 	channels     table[channelRecord]
-	channelsByID sync.Map             // Without tombstones.
+	channelsByID sync.Map // Without tombstones.
+	index        *channelIndex
+	liveStates   sync.Map             // The channel.LiveState of each live channel, by its ID. It has a watch of its own, so mutex does not cover it.
 	marks        table[channelMarks]  // By channel name.
 	policies     table[policyHistory] // By channel name.
 	viewerPages  table[viewerPage]
@@ -115,6 +119,7 @@ type mirror struct {
 func newMirror(logger *slog.Logger) *mirror {
 	m := &mirror{getTime: time.Now, logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
+	m.index, m.viewerPages.onChange = newChannelIndex(m.isLive), m.indexViewerPage
 	m.marks.prefix, m.policies.prefix = settingsPrefix+"marks/", settingsPrefix+"policies/"
 	m.channels.complete = func(record *channelRecord) {
 		m.attachMarks(record)
@@ -146,8 +151,24 @@ func (m *mirror) indexChannel(previous, current *channelRecord) {
 	if current.exists() {
 		m.channelsByID.Store(current.ID, current)
 	}
-	if previous.exists() {
-		m.channelsByID.CompareAndDelete(previous.ID, previous)
+	if previous.exists() && m.channelsByID.CompareAndDelete(previous.ID, previous) {
+		m.index.setChannel(previous.ID, nil, 0)
+	}
+	if current.exists() {
+		m.index.setChannel(current.ID, current, m.getViewerCount(current))
+	}
+}
+
+func (m *mirror) indexViewerPage(previous, current *viewerPage) {
+	for _, pages := range [][2]*viewerPage{{previous, current}, {current, previous}} {
+		for id, count := range pages[0].iterate() {
+			if otherCount, isFound := pages[1].findCount(id); isFound && otherCount == count {
+				continue
+			}
+			if record := loadRecord[channelRecord](&m.channelsByID, id); record != nil {
+				m.index.setChannel(id, record, m.getViewerCount(record))
+			}
+		}
 	}
 }
 
@@ -167,21 +188,21 @@ func (m *mirror) indexToken(previous, current *token) {
 func (m *mirror) apply(change kv.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.ladders.apply(change, m.logger)  // Before the channels that name them.
-	m.marks.apply(change, m.logger)    // Before the channels that attach them.
-	m.policies.apply(change, m.logger) // Likewise.
-	m.channels.apply(change, m.logger)
-	m.viewerPages.apply(change, m.logger)
-	m.keyOwners.apply(change, m.logger)
-	m.receipts.apply(change, m.logger)
-	m.pools.apply(change, m.logger)
-	m.tokens.apply(change, m.logger)
-	m.settings.apply(change, m.logger)
-	m.signingKeys.apply(change, m.logger)
-	m.staleTokens.apply(change, m.logger)
-	m.revocations.apply(change, m.logger)
-	m.seeding.apply(change, m.logger)
-	m.drains.apply(change, m.logger)
+	m.ladders.apply(change, m)  // Before the channels that name them.
+	m.marks.apply(change, m)    // Before the channels that attach them.
+	m.policies.apply(change, m) // Likewise.
+	m.channels.apply(change, m)
+	m.viewerPages.apply(change, m)
+	m.keyOwners.apply(change, m)
+	m.receipts.apply(change, m)
+	m.pools.apply(change, m)
+	m.tokens.apply(change, m)
+	m.settings.apply(change, m)
+	m.signingKeys.apply(change, m)
+	m.staleTokens.apply(change, m)
+	m.revocations.apply(change, m)
+	m.seeding.apply(change, m)
+	m.drains.apply(change, m)
 	if change.IsSnapshot {
 		m.revisions = map[string]int64{}
 	}

@@ -69,6 +69,11 @@ func (r *Registry) IsReadToken(secret string) bool {
 	return r.mirror.isValidFor(r.mirror.tokens.get(hashSecret(secret)), RoleRead)
 }
 
+// IsAdminToken reports, from memory, whether secret is a valid token with RoleAdmin.
+func (r *Registry) IsAdminToken(secret string) bool {
+	return r.mirror.isValidFor(r.mirror.tokens.get(hashSecret(secret)), RoleAdmin)
+}
+
 // exportTokens returns the tokens of a backup, which has no channel IDs. So it omits those of deleted channels.
 func (m *mirror) exportTokens() []*token {
 	tokens := slices.DeleteFunc(m.listTokens(), m.hasOutlivedChannel)

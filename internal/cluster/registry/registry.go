@@ -84,8 +84,6 @@ type Registry struct {
 	nextBarrier  *barrier      // Its read has not started.
 	hasBarrier   chan struct{} // Holds one element while nextBarrier is set.
 	confirmed    atomic.Pointer[confirmation]
-
-	liveIDs sync.Map // The channel.LiveState of each live channel, by channel.ID.String().
 }
 
 // New returns a registry. Call Run to start it.
@@ -125,7 +123,7 @@ func (r *Registry) Run(ctx context.Context) {
 	group.Go(func() { r.options.Store.Watch(ctx, settingsPrefix, r.mirror.apply) })
 	group.Go(func() {
 		r.options.Store.Watch(ctx, channel.LiveKeyPrefix, func(change kv.Change) {
-			r.applyLiveChange(change)
+			r.mirror.applyLiveChange(change)
 			markLiveIDsLoaded()
 		})
 	})

@@ -282,19 +282,20 @@ func TestBulkWritesUseFewTransactions(t *testing.T) {
 		require.Equal(t, []string{"missing"}, unknown)
 		require.LessOrEqual(t, commitCount.Load(), int64(7))
 		var updatedCount int
-		require.NoError(t, b.VisitChannels(t.Context(), func(c channel.Channel) {
+		for _, c := range b.listChannels(t) {
 			if c.Viewers == viewers[c.Name] {
 				updatedCount++
 			}
-		}))
+		}
 		require.Equal(t, channelCount, updatedCount)
 	})
 }
 
 func TestSnapshotReplacesTheMirror(t *testing.T) {
-	m := newMirror(slog.New(slog.DiscardHandler))
+	m, revision := newMirror(slog.New(slog.DiscardHandler)), int64(0)
 	newEntry := func(name string, id int, keyHash string) kv.Entry {
-		return kv.Entry{Key: m.channels.prefix + name, Revision: 1, Value: fmt.Appendf(nil, `{"id":%d,"name":%q,"stream_key_sha256":%q}`, id, name, keyHash)}
+		revision++
+		return kv.Entry{Key: m.channels.prefix + name, Revision: revision, Value: fmt.Appendf(nil, `{"id":%d,"name":%q,"stream_key_sha256":%q}`, id, name, keyHash)}
 	}
 	m.apply(kv.Change{IsSnapshot: true, Entries: []kv.Entry{newEntry("a", 1, "x"), newEntry("b", 2, "y"), newEntry("c", 3, "z")}})
 	m.apply(kv.Change{IsSnapshot: true, Entries: []kv.Entry{newEntry("a", 1, "y"), newEntry("b", 2, "z")}})

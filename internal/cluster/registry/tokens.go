@@ -154,14 +154,12 @@ func (t Token) isPermanentAdmin() bool {
 	return t.Role == RoleAdmin && t.RevokedAt.IsZero() && t.ExpiresAt.IsZero()
 }
 
-// ListTokens returns all tokens, oldest first.
-func (r *Registry) ListTokens(ctx context.Context) ([]Token, error) {
-	return readCurrent(ctx, r, func() (tokens []Token, _ error) {
-		for _, record := range r.mirror.listTokens() {
-			tokens = append(tokens, record.Token)
-		}
-		return tokens, nil
-	})
+// ListTokens returns all tokens, oldest first. It delays no write, so it may include a part of a concurrent one.
+func (d Directory) ListTokens() (tokens []Token) {
+	for _, record := range d.mirror.listTokens() {
+		tokens = append(tokens, record.Token)
+	}
+	return tokens
 }
 
 func (m *mirror) listTokens() []*token { return slices.SortedFunc(m.tokens.iterate(), compareTokens) }

@@ -11,14 +11,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 func (s testServer) readViewerCounts(t *testing.T) map[string]int {
 	counts := map[string]int{}
-	require.NoError(t, s.VisitChannels(t.Context(), func(c channel.Channel) { counts[c.Name] = c.Viewers }))
+	for _, c := range s.listChannels(t) {
+		counts[c.Name] = c.Viewers
+	}
 	return counts
 }
 

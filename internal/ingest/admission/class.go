@@ -46,8 +46,14 @@ const (
 	// ClassJoin is the start of a worker's session. While handshakes wait, the worker would get jobs but no
 	// connection for them. The refusal precedes the worker's timeout, which would close the connection.
 	ClassJoin
-	// ClassAdmin is a request of the admin API or the dashboard.
+	// ClassAdmin is a write of the admin API, or a request for the status or the metrics, with a valid credential.
 	ClassAdmin
+	// ClassAPIRead is any other request of the admin API with a valid token. A site can cause any number of them.
+	ClassAPIRead
+	// ClassAnonymous is a request of the admin API or the dashboard without one.
+	ClassAnonymous
+	// classListing is the work of Pacer.RunListing.
+	classListing
 	// ClassArchive is a viewer's request for a recording or a clip.
 	ClassArchive
 	// ClassHandshake is the TLS handshake of a publisher, a viewer or an operator.
@@ -96,6 +102,9 @@ var classPolicies = [classCount]classPolicy{
 	ClassWorker:          {level: levelLowest, cost: transferCost},
 	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelJoin, timeout: timing.Failure / 2},
 	ClassAdmin:           {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus},
+	ClassAPIRead:         {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus, timeout: media.TargetDuration},
+	ClassAnonymous:       {level: levelEssential, cost: requestCost, share: guaranteedShare / 100, surplusLevel: levelArchive, timeout: media.TargetDuration},
+	classListing:         {level: levelEssential, cost: responseCost, share: guaranteedShare / 10, surplusLevel: levelSurplus, timeout: media.TargetDuration},
 	classViewer:          {level: levelEssential, cost: requestCost, share: guaranteedShare, surplusLevel: levelSurplus, timeout: media.TargetDuration},
 	classReload:          {level: levelLowest, cost: responseCost, share: guaranteedShare, surplusLevel: levelSurplus},
 	ClassWorkerHandshake: {level: levelLowest, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},

@@ -31,12 +31,14 @@ type Pacer struct {
 	viewerTime     atomic.Int64 // The viewers' estimated CPU time since the last sample.
 	offlineLimiter *rate.Limiter
 	link           linkPacer
+	listingSlots   chan struct{}
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores. Its requests wait for a core only after SetIdleWaiter.
 func NewPacer(cores float64) *Pacer {
 	p := &Pacer{cores: cores, offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)}}
 	p.gate.roundTime = time.Duration(max(1, cores/coresPerRound) * float64(roundTime))
+	p.listingSlots = make(chan struct{}, int(max(1, cores/coresPerRound)))
 	for class, policy := range classPolicies {
 		if policy.share > 0 {
 			p.shares[class] = rate.NewLimiter(convertToRate(policy.share * cores))

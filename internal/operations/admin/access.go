@@ -45,7 +45,7 @@ type RevocationList struct {
 
 func (h *Handler) listPools(r *http.Request) (int, any, error) {
 	pools, err := h.registry.ListPools(r.Context())
-	return http.StatusOK, PoolList{pools}, err
+	return http.StatusOK, deferEncoding(PoolList{pools}), err
 }
 
 func (h *Handler) getPool(r *http.Request) (int, any, error) {
@@ -77,8 +77,8 @@ func (h *Handler) putPool(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) listTokens(r *http.Request) (int, any, error) {
-	tokens, err := h.registry.ListTokens(r.Context())
-	return http.StatusOK, TokenList{tokens}, err
+	directory, err := h.registry.ReadDirectory(r.Context())
+	return http.StatusOK, listing(func() any { return TokenList{directory.ListTokens()} }), err
 }
 
 func (h *Handler) createToken(r *http.Request) (int, any, error) {

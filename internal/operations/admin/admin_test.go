@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/admin/admintest"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -135,7 +136,10 @@ func TestEveryRouteRequiresAnAdminToken(t *testing.T) {
 	server := admintest.Start(t)
 	_, joinToken, err := server.Registry.CreateToken(t.Context(), registry.Token{Role: registry.RoleJoin, Pool: "ci"})
 	require.NoError(t, err)
-	handler, err := admin.NewHandler(admin.Options{Registry: server.Registry, Describer: server, CollectRuns: server.CollectRuns, Logger: slog.Default()})
+	handler, err := admin.NewHandler(admin.Options{
+		Registry: server.Registry, Describer: server, CollectRuns: server.CollectRuns, Logger: slog.Default(),
+		RunListing: admission.NewPacer(1).RunListing, MaxListingBytes: admintest.MaxListingBytes,
+	})
 	require.NoError(t, err)
 	var patterns patternRecorder
 	handler.RegisterRoutes(&patterns)
@@ -246,7 +250,7 @@ func TestListSortsByViewers(t *testing.T) {
 		require.NoError(t, err)
 	}
 	names := ""
-	for query := (admin.ChannelQuery{Order: admin.OrderByViewers, Limit: 3}); names == "" || query.After != ""; names += "|" {
+	for query := (admin.ChannelQuery{Order: registry.OrderByViewers, Limit: 3}); names == "" || query.After != ""; names += "|" {
 		page, err := client.ListChannels(t.Context(), query)
 		require.NoError(t, err)
 		for _, c := range page.Channels {

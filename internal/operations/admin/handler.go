@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pocket-arena/sparecast/internal/archive"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -49,6 +51,9 @@ type Options struct {
 	ResolveSettings func(overrides registry.Settings) map[string]any
 	// GetLatencyMode, if set, returns the cluster's default.
 	GetLatencyMode func() channel.LatencyMode
+	// RunListing decides when work may take CPU time. MaxListingBytes bounds the large lists that clients are reading.
+	RunListing      func(ctx context.Context, work func()) error
+	MaxListingBytes int64
 }
 
 // Handler serves the admin routes that the registry backs.
@@ -64,20 +69,25 @@ type Handler struct {
 	resolveSettings  func(registry.Settings) map[string]any
 	getLatencyMode   func() channel.LatencyMode
 	archive          *archive.Service
+
+	runListing      func(context.Context, func()) error
+	listingBytes    *semaphore.Weighted
+	maxListingBytes int64
 }
 
 // NewHandler validates options.
 func NewHandler(options Options) (*Handler, error) {
-	if options.Registry == nil || options.Describer == nil || options.CollectRuns == nil || options.Logger == nil {
-		return nil, errors.New("admin options Registry, Describer, CollectRuns and Logger are required")
+	if options.Registry == nil || options.Describer == nil || options.CollectRuns == nil || options.Logger == nil || options.RunListing == nil || options.MaxListingBytes <= 0 {
+		return nil, errors.New("admin options Registry, Describer, CollectRuns, Logger, RunListing and MaxListingBytes are required")
 	}
 	return &Handler{
 		registry: options.Registry, describer: options.Describer, collectRuns: options.CollectRuns, ladder: options.Ladder, logger: options.Logger,
 		derivePassphrase: options.DerivePassphrase, lenders: options.Lenders, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
+		runListing: options.RunListing, listingBytes: semaphore.NewWeighted(options.MaxListingBytes), maxListingBytes: options.MaxListingBytes,
 	}, nil
 }
 
-// route returns the status and the JSON body of a success. A versionedBody also counts beside an error.
+// route returns the status and the JSON body of a success, which may be a listing. A versionedBody also counts beside an error.
 type route func(r *http.Request) (status int, body any, err error)
 
 // RegisterRoutes registers the routes, each behind requireRole.
@@ -135,9 +145,11 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 				SetETag(w, versioned.version)
 				body = versioned.body
 			}
-			switch {
+			switch buildBody, isListing := body.(listing); {
 			case err != nil:
 				WriteError(w, err)
+			case isListing:
+				h.writeListing(w, r, status, buildBody)
 			case status == http.StatusNoContent:
 				w.WriteHeader(status)
 			default:

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,27 +14,15 @@ import (
 
 const (
 	defaultPageSize = 100
-	// MaxPageSize is the largest ChannelQuery.Limit. Each page costs a visit of all channels, so a full list needs large ones.
+	// MaxPageSize is the largest ChannelQuery.Limit.
 	MaxPageSize = 25_000
-)
-
-// ChannelOrder is the order of a channel list.
-type ChannelOrder string
-
-// Channel orders.
-const (
-	OrderByName  ChannelOrder = "name"    // Bytewise; the default.
-	OrderNatural ChannelOrder = "natural" // By CompareNames.
-	// OrderByViewers lists the most watched channels first, and equal ones in OrderNatural. Counts that
-	// change between two pages may make a channel appear twice or not at all.
-	OrderByViewers ChannelOrder = "viewers"
 )
 
 // ChannelQuery selects a page of channels.
 type ChannelQuery struct {
 	Search string // A part of the name, in any case.
 	Live   *bool
-	Order  ChannelOrder
+	Order  registry.ChannelOrder
 	After  string // ChannelPage.Next of the previous page.
 	Limit  int
 }
@@ -47,98 +34,44 @@ type ChannelPage struct {
 	Next     string    `json:"next,omitempty"` // Empty on the last page.
 }
 
-// listChannels visits every channel once, and sorts only candidates for the page.
 func (h *Handler) listChannels(r *http.Request) (int, any, error) {
 	query, err := parseChannelQuery(r.URL.Query())
 	if err != nil {
 		return 0, nil, err
 	}
-	search, cursor := strings.ToLower(query.Search), parseCursor(query.After)
-	page := ChannelPage{Channels: []Channel{}}
-	// Once isCut is set, candidates[:query.Limit] is sorted, and a match beyond it has been dropped.
-	var candidates []channel.Channel
-	var isCut bool
-	cutCandidates := func() {
-		slices.SortFunc(candidates, query.Order.compare)
-		if len(candidates) > query.Limit {
-			candidates, isCut = candidates[:query.Limit], true
+	directory, err := h.registry.ReadDirectory(r.Context())
+	return http.StatusOK, listing(func() any {
+		selected := directory.SelectChannels(registry.ChannelSelection{Search: query.Search, Live: query.Live, Order: query.Order, After: parseCursor(query.After), Limit: query.Limit})
+		page := ChannelPage{Channels: make([]Channel, len(selected.Channels)), Total: selected.Total}
+		for index, match := range selected.Channels {
+			page.Channels[index] = h.convertChannel(match, "")
 		}
-	}
-	err = h.registry.VisitChannels(r.Context(), func(c channel.Channel) {
-		if (search != "" && !strings.Contains(strings.ToLower(c.Name), search)) || (query.Live != nil && *query.Live != h.isLive(c)) {
-			return
+		if selected.HasMore {
+			page.Next = formatCursor(query.Order, selected.Channels[query.Limit-1])
 		}
-		page.Total++
-		if (isCut && query.Order.compare(c, candidates[query.Limit-1]) > 0) || (query.After != "" && query.Order.compare(c, cursor) <= 0) {
-			return
-		}
-		if candidates = append(candidates, c); len(candidates) == 2*query.Limit {
-			cutCandidates()
-		}
-	})
-	if cutCandidates(); isCut {
-		page.Next = query.Order.formatCursor(candidates[query.Limit-1])
-	}
-	for _, match := range candidates {
-		page.Channels = append(page.Channels, h.convertChannel(match, ""))
-	}
-	return http.StatusOK, page, err
-}
-
-func (o ChannelOrder) compare(a, b channel.Channel) int {
-	switch {
-	case o == OrderByName:
-		return strings.Compare(a.Name, b.Name)
-	case o == OrderByViewers && a.Viewers != b.Viewers:
-		return cmp.Compare(b.Viewers, a.Viewers)
-	}
-	return CompareNames(a.Name, b.Name)
-}
-
-// CompareNames orders runs of digits by their value, so ch-2 precedes ch-100. Only equal names compare equal.
-func CompareNames(a, b string) int {
-	for x, y := a, b; x != "" || y != ""; {
-		xDigits, yDigits := countDigits(x), countDigits(y)
-		var order int
-		switch {
-		case xDigits > 0 && yDigits > 0:
-			xValue, yValue := strings.TrimLeft(x[:xDigits], "0"), strings.TrimLeft(y[:yDigits], "0")
-			order, x, y = cmp.Or(len(xValue)-len(yValue), strings.Compare(xValue, yValue)), x[xDigits:], y[yDigits:]
-		case x == "" || y == "":
-			order = len(x) - len(y)
-		default:
-			order, x, y = cmp.Compare(x[0], y[0]), x[1:], y[1:]
-		}
-		if order != 0 {
-			return order
-		}
-	}
-	return strings.Compare(a, b)
-}
-
-func countDigits(text string) (count int) {
-	for count < len(text) && '0' <= text[count] && text[count] <= '9' {
-		count++
-	}
-	return count
+		return page
+	}), err
 }
 
 // formatCursor returns the sort key of the last channel of a page: NAME or NAME:VIEWERS.
-func (o ChannelOrder) formatCursor(last channel.Channel) string {
-	if o == OrderByViewers {
+func formatCursor(order registry.ChannelOrder, last channel.Channel) string {
+	if order == registry.OrderByViewers {
 		return fmt.Sprintf("%s:%d", last.Name, last.Viewers)
 	}
 	return last.Name
 }
 
-func parseCursor(cursor string) channel.Channel {
+func parseCursor(cursor string) *registry.ChannelPosition {
+	if cursor == "" {
+		return nil
+	}
 	name, count, _ := strings.Cut(cursor, ":")
 	viewers, _ := strconv.Atoi(count) // Any string is a valid position; without a count it has 0 viewers.
-	return channel.Channel{Name: name, Viewers: viewers}
+	return &registry.ChannelPosition{Name: name, Viewers: viewers}
 }
 
 func parseChannelQuery(values url.Values) (ChannelQuery, error) {
-	query := ChannelQuery{Order: OrderByName, Limit: defaultPageSize}
+	query := ChannelQuery{Order: registry.OrderByName, Limit: defaultPageSize}
 	for name := range values {
 		value := values.Get(name)
 		switch name {
@@ -147,7 +80,7 @@ func parseChannelQuery(values url.Values) (ChannelQuery, error) {
 		case "after":
 			query.After = value
 		case "sort":
-			if query.Order = ChannelOrder(value); !slices.Contains([]ChannelOrder{OrderByName, OrderNatural, OrderByViewers}, query.Order) {
+			if query.Order = registry.ChannelOrder(value); !slices.Contains([]registry.ChannelOrder{registry.OrderByName, registry.OrderNatural, registry.OrderByViewers}, query.Order) {
 				return query, fmt.Errorf("%w: sort is %.80q, expected name, natural or viewers", registry.ErrInvalidArgument, value)
 			}
 		case "live":

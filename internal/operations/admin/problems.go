@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -146,11 +147,11 @@ func (d *diagnosis) checkServers() {
 		d.addProblem(SeverityWarning, english.Plural(len(names), "server", "")+" saturated", "Requests queue for the %s of %s, so renditions are given up to keep the sources on time.",
 			describeBottleneck(bottleneck), joinNames(names))
 	}
-	if slices.SortFunc(unresponsiveNames, CompareNames); len(unresponsiveNames) > 0 {
+	if slices.SortFunc(unresponsiveNames, channel.CompareNames); len(unresponsiveNames) > 0 {
 		d.addProblem(SeverityWarning, "Copies slow", "The disk or link of %s is slow, so new segments have both copies in one zone until they are repaired.", joinNames(slices.Compact(unresponsiveNames)))
 	}
 	if len(downNames) > 0 {
-		slices.SortFunc(downNames, CompareNames)
+		slices.SortFunc(downNames, channel.CompareNames)
 		text := "No heartbeat or no answer from " + joinNames(downNames)
 		if isCutOff {
 			text = fmt.Sprintf("The cause can also be the network: %s gets no answer from %s", d.Server, joinNames(downNames))

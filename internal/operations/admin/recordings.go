@@ -51,7 +51,7 @@ func (h *Handler) listArchive(kind catalog.Kind) route {
 		if err == nil {
 			*page.GetList(kind), page.Next, err = h.archive.ListItems(r.Context(), found.ID, r.PathValue("channel"), kind, query.Get("after"), limit)
 		}
-		return http.StatusOK, page, err
+		return http.StatusOK, deferEncoding(page), err
 	}
 }
 

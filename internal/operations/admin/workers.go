@@ -62,6 +62,10 @@ func (h *Handler) listWorkers(r *http.Request) (int, any, error) {
 		return 0, nil, fmt.Errorf("%w: limit is %.80q, expected 1 to %d", registry.ErrInvalidArgument, values.Get("limit"), MaxPageSize)
 	}
 	pages, missingServers := h.lenders.CollectWorkers(r.Context(), lending.WorkerQuery{Pool: values.Get("pool"), Search: values.Get("search"), After: values.Get("after"), Limit: limit})
+	return http.StatusOK, listing(func() any { return mergeWorkerPages(pages, missingServers, limit) }), nil
+}
+
+func mergeWorkerPages(pages map[string]lending.WorkerPage, missingServers []string, limit int) WorkerList {
 	list, hasMore := WorkerList{Workers: []lending.Worker{}, MissingServers: missingServers}, false
 	for _, server := range slices.Sorted(maps.Keys(pages)) {
 		for _, worker := range pages[server].Workers {
@@ -79,7 +83,7 @@ func (h *Handler) listWorkers(r *http.Request) (int, any, error) {
 		list.Workers = list.Workers[:limit]
 		list.Next = list.Workers[limit-1].ID
 	}
-	return http.StatusOK, list, nil
+	return list
 }
 
 // parseInstant reads a query parameter that is a time or a day's start in UTC.

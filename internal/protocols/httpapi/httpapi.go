@@ -9,6 +9,18 @@ import (
 
 // WriteJSON sends an uncacheable JSON response.
 func WriteJSON(w http.ResponseWriter, status int, body any) {
+	writeJSONHeader(w, status)
+	_ = json.NewEncoder(w).Encode(body) // A failure means that the client has disconnected.
+}
+
+// WriteEncodedJSON is WriteJSON for a result of json.Marshal.
+func WriteEncodedJSON(w http.ResponseWriter, status int, content []byte) {
+	writeJSONHeader(w, status)
+	_, _ = w.Write(content) // A failure means that the client has disconnected.
+	_, _ = w.Write([]byte{'\n'})
+}
+
+func writeJSONHeader(w http.ResponseWriter, status int) {
 	header := w.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")
@@ -16,7 +28,6 @@ func WriteJSON(w http.ResponseWriter, status int, body any) {
 		header.Set("Cache-Control", "no-store")
 	}
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // A failure means that the client has disconnected.
 }
 
 // ErrorBody is the body of every error response.

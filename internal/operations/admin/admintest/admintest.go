@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
@@ -26,9 +27,13 @@ const Token = "admin-token-for-tests"
 // ClusterSecret is the cluster secret of every Server.
 const ClusterSecret = "cluster-secret-for-tests"
 
+// MaxListingBytes is the admin.Options.MaxListingBytes of every Server.
+const MaxListingBytes = 1 << 20
+
 // Server is a running admin API.
 type Server struct {
 	URL      string
+	Handler  http.Handler
 	Registry *registry.Registry
 	Store    *kvtest.Client
 	// Description and DescriptionErr are the answer of every channel's owner.
@@ -62,7 +67,7 @@ func StartWithSeed(t *testing.T, seed registry.Seed) *Server {
 	t.Cleanup(group.Wait)
 	handler, err := admin.NewHandler(admin.Options{
 		Registry: s.Registry, Describer: s, Ladder: media.NewDefaultLadder(), Logger: logger,
-		CollectRuns: s.CollectRuns,
+		CollectRuns: s.CollectRuns, RunListing: admission.NewPacer(1).RunListing, MaxListingBytes: MaxListingBytes,
 	})
 	require.NoError(t, err)
 	mux := http.NewServeMux()
@@ -70,6 +75,6 @@ func StartWithSeed(t *testing.T, seed registry.Seed) *Server {
 	mux.Handle("POST /v1/seed", handler.NewSeedHandler(ClusterSecret))
 	listener := httptest.NewServer(mux)
 	t.Cleanup(listener.Close)
-	s.URL = listener.URL
+	s.URL, s.Handler = listener.URL, mux
 	return s
 }
