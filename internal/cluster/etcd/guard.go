@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
@@ -33,10 +34,14 @@ const (
 	closeFailureMessage    = "failed to close Raft storage"
 )
 
+// publishFailureMessage is etcd's warning before it repeats a member's first proposal. It does so without a delay, and
+// refuses the proposal at once while the member installs a snapshot, which that loop would slow down by half.
+const publishFailureMessage = "failed to publish local member to cluster through raft"
+
 func newGuard(logger *slog.Logger) *guard {
 	g := &guard{}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
-	g.logger = zap.New(slogCore{LevelEnabler: zap.ErrorLevel, logger: logger}, zap.WithFatalHook(g), zap.WithPanicHook(g))
+	g.logger = zap.New(slogCore{LevelEnabler: zap.WarnLevel, logger: logger}, zap.WithFatalHook(g), zap.WithPanicHook(g))
 	return g
 }
 
@@ -111,7 +116,10 @@ func (c slogCore) With([]zapcore.Field) zapcore.Core { return c }
 func (c slogCore) Sync() error                       { return nil }
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if !c.Enabled(entry.Level) {
+	if entry.Message == publishFailureMessage {
+		time.Sleep(decisionInterval)
+	}
+	if entry.Level < zap.ErrorLevel {
 		return checked
 	}
 	return checked.AddCore(entry, c)

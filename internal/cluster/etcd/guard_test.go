@@ -2,7 +2,10 @@ package etcd
 
 import (
 	"context"
+	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,5 +45,15 @@ func TestFailureWhileApplyingDoesNotEndTheProcess(t *testing.T) {
 		default:
 			return false
 		}
+	})
+}
+
+func TestRefusedFirstProposalIsRepeatedAfterADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logger, start := newGuard(slog.New(slog.DiscardHandler)).logger, time.Now()
+		logger.Warn("another warning")
+		require.Zero(t, time.Since(start))
+		logger.Warn(publishFailureMessage)
+		require.Equal(t, decisionInterval, time.Since(start))
 	})
 }

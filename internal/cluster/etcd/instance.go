@@ -66,6 +66,7 @@ type instance struct {
 	// The result of the last scrub. Both are false before the first.
 	isVerified, isDamaged atomic.Bool
 	isLogDeleted          atomic.Bool
+	installCount          atomic.Int64 // Of the snapshots that serveSnapshot has.
 
 	joinedServers sync.Map   // Has the cluster.ServerID of each member that has been in an observation.
 	admission     sync.Mutex // Serializes the changes of configuration that this member makes as the leader.
@@ -144,7 +145,12 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
 	routes := http.NewServeMux()
 	routes.Handle("/", etcdhttp.NewPeerHandler(g.logger, i.server))
-	routes.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, i.serveSnapshot)
+	routes.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, func(w http.ResponseWriter, r *http.Request) {
+		if options.beforeInstall != nil {
+			options.beforeInstall(i)
+		}
+		i.serveSnapshot(w, r)
+	})
 	peerHandler := peerSockets.monitorStreams(g.ctx, options, polls, probes, routes)
 	i.peers = &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

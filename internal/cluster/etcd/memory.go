@@ -56,6 +56,8 @@ func (d *linkedDatabase) close() {
 
 // serveSnapshot replaces etcd's handler, which would store the leader's database as a file and run on it.
 func (i *instance) serveSnapshot(w http.ResponseWriter, r *http.Request) {
+	i.installCount.Add(1)
+	defer i.installCount.Add(-1)
 	i.checkpointMutex.Lock()
 	defer i.checkpointMutex.Unlock()
 	message, err := i.readSnapshotMessage(r)

@@ -59,6 +59,7 @@ type Options struct {
 
 	extraSyncLatency   func() time.Duration // Lets tests simulate a slow disk.
 	scrubInterval      time.Duration        // Lets tests replace minScrubInterval.
+	beforeInstall      func(*instance)      // Lets tests make a snapshot slow.
 	retainedEntryCount uint64               // Lets tests reach a snapshot with few entries.
 }
 

@@ -71,10 +71,11 @@ type report struct {
 	ID            memberID              `json:"id,omitempty"`
 	LeaderID      memberID              `json:"leader_id,omitempty"`
 	Configuration configuration         `json:"configuration,omitempty"`
-	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"` // It has held every commit at some time, and votes.
-	IsLagging     bool                  `json:"is_lagging,omitempty"`   // It has caught up, but not confirmed that within maxConfirmationAge.
-	IsDamaged     bool                  `json:"is_damaged,omitempty"`   // Its log is corrupt or deleted. It rejoins once it can be spared.
-	Hash          mvcc.KeyValueHash     `json:"hash,omitzero"`          // Of the database at its last compaction.
+	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"`  // It has held every commit at some time, and votes.
+	IsInstalling  bool                  `json:"is_installing,omitempty"` // It is receiving or indexing a snapshot, and may answer no other message.
+	IsLagging     bool                  `json:"is_lagging,omitempty"`    // It has caught up, but not confirmed that within maxConfirmationAge.
+	IsDamaged     bool                  `json:"is_damaged,omitempty"`    // Its log is corrupt or deleted. It rejoins once it can be spared.
+	Hash          mvcc.KeyValueHash     `json:"hash,omitzero"`           // Of the database at its last compaction.
 	UsedSize      int64                 `json:"used_size,omitempty"`
 	AppliedIndex  uint64                `json:"applied_index,omitempty"`
 	DatabaseSize  int64                 `json:"database_size,omitempty"`

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// pageKeyCount keys take a member about 5 ms.
-	pageKeyCount = 2000
-	// maxPageDelay bounds the delay after a page, which otherwise equals the page's duration, so that a load takes at most half a core.
-	maxPageDelay = 20 * time.Millisecond
+	// pageKeyCount keys take a member about 10 ms.
+	pageKeyCount = 5000
+	// pageDelay after each page lets a member with one core finish its other work.
+	pageDelay = 5 * time.Millisecond
 )
 
 type page struct {
@@ -97,13 +97,12 @@ func (s *Store) startLoad(ctx context.Context, prefix string, first page) *snaps
 	go func() {
 		defer load.cancel()
 		for current := first; current.nextKey != nil; {
-			start := time.Now()
 			var err error
 			if current, err = s.readPage(ctx, prefix, current.nextKey); err != nil {
 				return
 			}
 			load.pages = append(load.pages, current)
-			time.Sleep(min(time.Since(start), maxPageDelay))
+			time.Sleep(pageDelay)
 		}
 		close(load.isRead)
 	}()

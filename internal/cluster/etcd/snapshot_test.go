@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -169,4 +173,31 @@ func countListCalls(t *testing.T, metrics prometheus.Gatherer) int {
 		}
 	}
 	return 0
+}
+
+// An open read blocks the installation of a snapshot as the indexing of millions of keys does.
+func TestGroupRestartsAlthoughASnapshotOutlastsTheLeaderlessTimeout(t *testing.T) {
+	t.Parallel()
+	specs, servers, _ := startServersWithValue(t)
+	for _, server := range servers {
+		server.stop()
+	}
+	var hasStarted atomic.Bool
+	interruptions := make(chan error, 1)
+	servers = startServers(t, specs, func(o *Options) {
+		o.beforeInstall = func(i *instance) {
+			if hasStarted.Swap(true) {
+				return
+			}
+			read := i.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+			go func() {
+				defer read.End()
+				monotonic.Sleep(i.ctx, 2*leaderlessTimeout)
+				interruptions <- context.Cause(i.ctx)
+			}()
+		}
+	})
+	testenv.WaitUntil(t, testTimeout, "a member gets a snapshot", hasStarted.Load)
+	require.NoError(t, <-interruptions)
+	requireValueOnEachMember(t, servers)
 }

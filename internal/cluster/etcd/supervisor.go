@@ -25,6 +25,9 @@ const (
 	damagedTimeout    = reportTimeout + syncProbeInterval
 	stuckTimeout      = timing.Failover
 	leaderlessTimeout = timing.Session
+	// installTimeout replaces those two while a member installs a snapshot, which a restart would only repeat.
+	// One core takes up to a minute for 2.4 million keys, and the largest database has 14 times as many.
+	installTimeout = 30 * timing.Housekeeping
 	// The delay before a restart doubles with every consecutive local failure.
 	minRestartDelay = timing.Failure / 2
 	maxRestartDelay = 3 * timing.Session
@@ -69,6 +72,7 @@ func (s *supervisor) getReport() *report {
 		r.IsLagging = r.IsCaughtUp && !i.isReplicating()
 		r.Configuration, r.DatabaseSize, r.UsedSize = observed.configuration, observed.databaseSize, observed.usedSize
 		r.Hash, r.IsDamaged = observed.hash, i.isDamaged.Load() || i.isLogDeleted.Load()
+		r.IsInstalling = i.installCount.Load() > 0 // It is read first, so that a report without it has the snapshot's index.
 		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = time.Duration(s.syncLatency.Load())
 	}
@@ -273,8 +277,14 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		// A restart covers every cause that monitorStream does not, such as a reset that was lost.
 		isStuck := self.IsCaughtUp && self.AppliedIndex == previousIndex && latest.hasMajorityBeyond(self.AppliedIndex, len(names))
 		var sum uint64 // It grows while a recovery replays its log.
+		maxStuckTime, maxLeaderlessTime := stuckTimeout, leaderlessTimeout
+		if self.IsInstalling {
+			maxStuckTime = installTimeout
+		}
 		for _, r := range latest {
-			sum += r.AppliedIndex
+			if sum += r.AppliedIndex; r.IsInstalling {
+				maxLeaderlessTime = installTimeout
+			}
 		}
 		isIdle := sum == previousSum
 		previousIndex, previousSum = self.AppliedIndex, sum
@@ -287,12 +297,12 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 			return fmt.Errorf("%w to replace its damaged log", errMustRestart)
 		case deleted.measure(i.isLogDeleted.Load() && latest.countIntact() > 0) > leaderlessTimeout:
 			return fmt.Errorf("%w: its log was deleted", errMustRestart) // A recovery copies the intact one.
-		case stuck.measure(isStuck) > stuckTimeout:
-			return fmt.Errorf("%w: it has stayed at index %d for %v, behind a majority", errMustRestart, self.AppliedIndex, stuckTimeout)
+		case stuck.measure(isStuck) > maxStuckTime:
+			return fmt.Errorf("%w: it has stayed at index %d for %v, behind a majority", errMustRestart, self.AppliedIndex, maxStuckTime)
 		case noQuorum.measure(isLeaderless && !latest.canElectLeader()) > noQuorumTimeout:
 			return fmt.Errorf("%w: too few voters are running", errMustRestart)
-		case leaderless.measure(isLeaderless && isIdle) > leaderlessTimeout:
-			return fmt.Errorf("%w: no leader for %v although a majority is reachable", errMustRestart, leaderlessTimeout)
+		case leaderless.measure(isLeaderless && isIdle) > maxLeaderlessTime:
+			return fmt.Errorf("%w: no leader for %v although a majority is reachable", errMustRestart, maxLeaderlessTime)
 		case excluded.measure(isExcluded) > excludedTimeout || isRemoved:
 			return fmt.Errorf("%w: the leader does not list it", errMustRestart)
 		}
