@@ -1542,7 +1542,7 @@ components:
               channel: {$ref: "#/components/schemas/Name"}
               evidence: {type: object, description: "As in `recordings`, for evidence of a deleted channel, which admins can still export."}
               original: {type: boolean, description: "The cluster that created it has deleted it. Without this, a restore into that cluster keeps it."}
-        unverified_bans: {type: array, items: {type: string}, description: "Channels whose shard did not answer, so that `withdrawn` may lack their latest ban."}
+        unverified_bans: {type: array, items: {type: string}, description: "Channels whose shard did not answer, so that some of their entries have `ban_unverified`."}
         unfinished_recordings:
           type: array
           description: Those in progress, which a restore only reports.
@@ -1566,6 +1566,7 @@ components:
               mp4_tag: {type: string}
               mp4_chunked_size: {type: integer}
               withdrawn: {type: boolean}
+              ban_unverified: {type: boolean, description: "A ban may cover it, so a restore skips it unless this field is removed."}
               signed: {type: boolean, description: It needs a playback token also in a public channel.}
               date_ns: {type: string}
               written_at_ns: {type: string}

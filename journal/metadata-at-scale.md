@@ -8,9 +8,9 @@ The aim is that 300,000 channels, of which 3,000 are live, and 2.4 million recor
 | --- | --- |
 | One range read | It exceeds any fixed timeout, and its hedges load every member. |
 | Pages at a fixed revision | The store keeps a revision for as little as 5 s, so a long load would start again for ever. |
-| Pages with `Limit` alone | In a transaction etcd counts the rest of the range for each page, under the lock that writes need: 1.4 billion visits for 2.4 million keys. Read in its source, not run. |
+| Pages with `Limit` alone | In a transaction etcd counts the rest of the range for each page, under the lock that writes need: 580 million visits for 2.4 million keys. Read in its source, not run. |
 | etcd's `RangeStream` | Its chunks grow to the request limit of 16 MiB, it has no pause, and it cannot carry the condition that detects a recovery. Not run. |
-| **Pages at the current revision, beside the watch** | Chosen. The member narrows each range to its first 2,000 keys. A member of release 0.4 gives the same answer, with the count's cost. |
+| **Pages at the current revision, beside the watch** | Chosen. The member narrows each range to its first 5,000 keys. A member of release 0.4 gives the same answer, with the count's cost. |
 
 ## Lists
 

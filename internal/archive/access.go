@@ -50,10 +50,13 @@ func (s *selection) describeSource() *catalog.Item {
 	return &source
 }
 
-// describeAccess returns a copy of item whose IsSigned holds also without the revisions of this cluster.
+// describeAccess returns item, or a copy, whose IsSigned holds also without the revisions of this cluster.
 func (s *Service) describeAccess(item *catalog.Item) *catalog.Item {
 	target, _ := s.options.Registry.GetChannel(item.Channel)
+	if item.NeedsToken(&target) == item.IsSigned {
+		return item
+	}
 	described := *item
-	described.IsSigned = item.NeedsToken(&target)
+	described.IsSigned = !item.IsSigned
 	return &described
 }

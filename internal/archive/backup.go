@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -23,7 +24,7 @@ type Backup struct {
 	Deleted []ItemRef `json:"deleted_recordings,omitempty"`
 	// Unfinished recordings have their index in a shard's log, so a restore only reports them.
 	Unfinished []ItemRef `json:"unfinished_recordings,omitempty"`
-	// UnverifiedBans names the channels whose owner did not answer. Their items are withdrawn as far as the catalog says.
+	// UnverifiedBans names the channels whose owner did not answer. Those of their items that a ban may cover have IsBanUnverified.
 	UnverifiedBans []string `json:"unverified_bans,omitempty"`
 }
 
@@ -37,27 +38,28 @@ type ItemRef struct {
 	IsOriginal bool `json:"original,omitempty"`
 }
 
-// applyReadableBans is applyBans in place, except that a failed shard fails only its channels, whose names it returns.
+// applyReadableBans is applyBans in place, except that a failed shard only marks the items of its channels, whose names it returns.
 // The remedy for such a shard is a backup.
 func (s *Service) applyReadableBans(ctx context.Context, items []*catalog.Item) (failedNames []string) {
+	indexesByChannel := s.groupBanCandidates(items)
 	ctx, cancel := context.WithTimeout(ctx, 2*timing.Session)
 	defer cancel()
-	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(a.Channel, b.Channel) })
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(parallelBanChecks)
-	for start, end := 0, 0; start < len(items); start = end {
-		for end < len(items) && items[end].Channel == items[start].Channel {
-			end++
-		}
-		channelItems := items[start:end]
-		target, _ := s.options.Registry.GetChannel(channelItems[0].Channel)
+	for id, indexes := range indexesByChannel {
 		group.Go(func() error {
-			if s.applyChannelBans(ctx, &target, channelItems) != nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				failedNames = append(failedNames, target.Name)
+			if s.applyBansAt(ctx, id, items, indexes) == nil {
+				return nil
 			}
+			for _, index := range indexes {
+				items[index] = new(*items[index])
+				items[index].IsBanUnverified = true
+			}
+			target, _ := s.options.Registry.GetChannel(id)
+			mutex.Lock()
+			defer mutex.Unlock()
+			failedNames = append(failedNames, target.Name)
 			return nil
 		})
 	}
@@ -66,29 +68,43 @@ func (s *Service) applyReadableBans(ctx context.Context, items []*catalog.Item) 
 	return failedNames
 }
 
-// CreateBackup returns the current catalog.
+// sortByCursor compares copies of the keys, because each visit of one of millions of items misses the processor's cache.
+func sortByCursor(items []*catalog.Item) {
+	type entry struct {
+		catalog.Cursor
+		item *catalog.Item
+	}
+	var throttle monotonic.Throttle
+	entries := make([]entry, len(items))
+	for index, item := range items {
+		throttle.CountStep()
+		entries[index] = entry{item.GetCursor(), item}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		throttle.CountStep()
+		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.FirstSequence, b.FirstSequence), cmp.Compare(a.ID, b.ID))
+	})
+	for index := range entries {
+		items[index] = entries[index].item
+	}
+}
+
+// CreateBackup returns the current catalog, whose items are immutable.
 func (s *Service) CreateBackup(ctx context.Context) (backup Backup, _ error) {
 	if err := s.catalog.Confirm(ctx); err != nil {
 		return backup, err
 	}
 	items := s.catalog.ListAll()
-	_, err := s.options.Registry.IsDeleted(ctx, 0) // It makes the registry's mirror current.
-	if err != nil {
+	if err := s.confirmRegistry(ctx); err != nil {
 		return backup, err
 	}
 	backup.UnverifiedBans = s.applyReadableBans(ctx, items)
-	slices.SortFunc(items, func(a, b *catalog.Item) int {
-		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.FirstSequence, b.FirstSequence), cmp.Compare(a.ID, b.ID))
-	})
-	isChannelDeleted := map[channel.ID]bool{}
+	sortByCursor(items)
+	var throttle monotonic.Throttle
 	for _, item := range items {
-		isDeleted, isChecked := isChannelDeleted[item.Channel]
-		if _, exists := s.options.Registry.GetChannel(item.Channel); !isChecked && !exists {
-			if isDeleted, err = s.options.Registry.IsDeleted(ctx, item.Channel); err != nil {
-				return Backup{}, err
-			}
-			isChannelDeleted[item.Channel] = isDeleted
-		}
+		throttle.CountStep()
+		_, channelExists := s.options.Registry.GetChannel(item.Channel)
+		isDeleted := !channelExists
 		switch ref := (ItemRef{ID: item.ID, ChannelName: item.ChannelName}); {
 		case isDeleted || item.DeletedAt != 0: // Not an expired recording, whose clips outlast it.
 			if isDeleted && isListedForAdmins(item, true) {

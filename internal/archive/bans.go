@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 const (
@@ -94,33 +95,50 @@ func (s *Service) applyChannelBans(ctx context.Context, target *channel.Channel,
 	return nil
 }
 
-// applyBans returns items, of any channels, with an IsWithdrawn that is exact for every ban that preceded the call.
-func (s *Service) applyBans(ctx context.Context, items []*catalog.Item) ([]*catalog.Item, error) {
-	if _, err := s.options.Registry.IsDeleted(ctx, 0); err != nil { // It makes the registry's mirror current.
-		return nil, err
-	}
+// confirmRegistry makes the registry's mirror current. A channel precedes its items, so the mirror then lacks the
+// channel of an item that was read earlier only if that is deleted.
+func (s *Service) confirmRegistry(ctx context.Context) error {
+	_, err := s.options.Registry.IsDeleted(ctx, 0)
+	return err
+}
+
+// groupBanCandidates returns the indexes of the items for which mayBeBanned holds, by channel.
+func (s *Service) groupBanCandidates(items []*catalog.Item) map[channel.ID][]int {
+	var throttle monotonic.Throttle
 	indexes := map[channel.ID][]int{}
 	for index, item := range items {
+		throttle.CountStep()
 		if target, _ := s.options.Registry.GetChannel(item.Channel); mayBeBanned(item, &target) {
 			indexes[item.Channel] = append(indexes[item.Channel], index)
 		}
 	}
+	return indexes
+}
+
+// applyBansAt is applyChannelBans for some elements of items.
+func (s *Service) applyBansAt(ctx context.Context, id channel.ID, items []*catalog.Item, indexes []int) error {
+	target, _ := s.options.Registry.GetChannel(id)
+	selected := make([]*catalog.Item, len(indexes))
+	for position, index := range indexes {
+		selected[position] = items[index]
+	}
+	err := s.applyChannelBans(ctx, &target, selected)
+	for position, index := range indexes {
+		items[index] = selected[position]
+	}
+	return err
+}
+
+// applyBans returns items, of any channels, with an IsWithdrawn that is exact for every ban that preceded the call.
+func (s *Service) applyBans(ctx context.Context, items []*catalog.Item) ([]*catalog.Item, error) {
+	if err := s.confirmRegistry(ctx); err != nil {
+		return nil, err
+	}
 	items = slices.Clone(items)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBanChecks)
-	for id, indexes := range indexes {
-		group.Go(func() error {
-			target, _ := s.options.Registry.GetChannel(id)
-			selected := make([]*catalog.Item, len(indexes))
-			for position, index := range indexes {
-				selected[position] = items[index]
-			}
-			err := s.applyChannelBans(ctx, &target, selected)
-			for position, index := range indexes {
-				items[index] = selected[position]
-			}
-			return err
-		})
+	for id, indexes := range s.groupBanCandidates(items) {
+		group.Go(func() error { return s.applyBansAt(ctx, id, items, indexes) })
 	}
 	return items, group.Wait()
 }

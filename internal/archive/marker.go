@@ -6,12 +6,14 @@ package archive
 
 import (
 	"cmp"
+	"container/heap"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -21,6 +23,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/spool"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -31,6 +35,8 @@ const (
 	markerContent       = "Sparecast writes to and purges this archive only while this file exists.\n"
 	// sampleItemCount of the newest items that are not in the spool decide whether a location without the marker is the cluster's archive.
 	sampleItemCount = 9
+	// resampleDelayPerItem keeps a server without its archive from visiting a large catalog for each write.
+	resampleDelayPerItem = 25 * time.Microsecond
 )
 
 var (
@@ -59,6 +65,9 @@ type markerState struct {
 	candidateKey string
 
 	verifications singleflight.Group
+	// refusal is what the last sample of the catalog has concluded, and holds while the marker is absent until resampleAt. Only findMarker uses them.
+	refusal    error
+	resampleAt time.Duration
 	// verifiedKey is the marker that this process has last found, or nil.
 	verifiedKey atomic.Pointer[string]
 }
@@ -142,6 +151,8 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 	checkErr := s.checkBucket(ctx, key)
 	if !mayBeAbsent(checkErr) {
 		return key, checkErr
+	} else if monotonic.Now() < s.marker.resampleAt {
+		return "", s.marker.refusal
 	}
 	if err := s.marker.catalog.Confirm(ctx); err != nil {
 		return "", fmt.Errorf("%w: %w", errNoMetadata, err)
@@ -161,18 +172,25 @@ func (s *storage) selectMarker(ctx context.Context, record markerRecord) (key st
 	case len(items) == 0 && record.url != s.marker.url && s.marker.verifiedKey.Load() == nil: // The operator has changed archive.url.
 		key = s.marker.candidateKey
 	case errors.Is(checkErr, bucket.ErrDenied):
-		return "", checkErr
+		return "", s.marker.recordRefusal(checkErr, len(items))
 	default:
-		return "", fmt.Errorf("%w: %s lacks the file %s. Mount the archive or correct archive.url; "+
-			"to use this location as it is, create that file", errWrongArchive, s.marker.url, key)
+		return "", s.marker.recordRefusal(fmt.Errorf("%w: %s lacks the file %s. Mount the archive or correct archive.url; "+
+			"to use this location as it is, create that file", errWrongArchive, s.marker.url, key), len(items))
 	}
 	return key, s.putSmallFile(ctx, key, markerContent)
+}
+
+func (m *markerState) recordRefusal(refusal error, itemCount int) error {
+	m.refusal, m.resampleAt = refusal, monotonic.Now()+(time.Duration(itemCount)*resampleDelayPerItem).Truncate(timing.Tick)
+	return refusal
 }
 
 // sampleItems counts the newest ready items whose first page is in the bucket, and those whose page is not in the spool either.
 func (s *storage) sampleItems(ctx context.Context, items []*catalog.Item) (archivedCount, missingCount int, _ error) {
 	isStored := func(page recording.PageRef) bool { return page.Checksum != 0 }
+	var throttle monotonic.Throttle
 	items = slices.DeleteFunc(slices.Clone(items), func(item *catalog.Item) bool {
+		throttle.CountStep()
 		return item.State != catalog.StateReady || !slices.ContainsFunc(item.Pages, isStored)
 	})
 	return s.sampleFiles(ctx, items, func(item *catalog.Item) string {
@@ -189,14 +207,31 @@ func (s *storage) sampleFirstSources(ctx context.Context, items []*catalog.Item)
 	return s.sampleFiles(ctx, items, func(item *catalog.Item) string { return formatFileKey(item, item.FirstSequence, media.SourceName) })
 }
 
+// newestItems implements heap.Interface.
+type newestItems struct {
+	items    []*catalog.Item
+	throttle monotonic.Throttle
+}
+
+func (n *newestItems) Len() int      { return len(n.items) }
+func (n *newestItems) Swap(a, b int) { n.items[a], n.items[b] = n.items[b], n.items[a] }
+func (n *newestItems) Push(item any) { n.items = append(n.items, item.(*catalog.Item)) }
+
+func (n *newestItems) Less(a, b int) bool {
+	n.throttle.CountStep()
+	return n.items[a].WrittenAt > n.items[b].WrittenAt
+}
+
+func (n *newestItems) Pop() (item any) {
+	item, n.items = n.items[len(n.items)-1], n.items[:len(n.items)-1]
+	return item
+}
+
 // sampleFiles reorders items.
 func (s *storage) sampleFiles(ctx context.Context, items []*catalog.Item, formatKey func(*catalog.Item) string) (archivedCount, missingCount int, _ error) {
-	slices.SortFunc(items, func(a, b *catalog.Item) int { return cmp.Compare(b.WrittenAt, a.WrittenAt) })
-	for _, item := range items {
-		if archivedCount+missingCount == sampleItemCount {
-			break
-		}
-		key := formatKey(item)
+	newest := &newestItems{items: items}
+	for heap.Init(newest); newest.Len() > 0 && archivedCount+missingCount < sampleItemCount; {
+		key := formatKey(heap.Pop(newest).(*catalog.Item))
 		if s.spool.Check(ctx, key) == nil { // It is asked first, because a file may move to the bucket meanwhile.
 			continue
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/wallclock"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -63,16 +62,12 @@ func (s *Service) purgeItems(ctx context.Context, now wallclock.Reading) error {
 		return now.IsConfirmed && policyErr == nil && (s.options.Bucket != nil || item.Kind == catalog.KindEvidence) &&
 			!isHeld(item, state, now.Earliest) && s.isDue(item, state.Retention, now.Earliest)
 	}
-	isDeleted := map[channel.ID]bool{}
+	isRegistryCurrent := len(items) > 0 && s.confirmRegistry(ctx) == nil // An error leaves the deleted channels for the next pass.
+	var throttle monotonic.Throttle
 	var orphans, due []recording.ID
 	for _, item := range items {
-		if _, isChecked := isDeleted[item.Channel]; !isChecked {
-			// The mirror also lacks a channel that was created a moment ago.
-			if _, exists := s.options.Registry.GetChannel(item.Channel); !exists {
-				isDeleted[item.Channel], _ = s.options.Registry.IsDeleted(ctx, item.Channel) // An error leaves it for the next pass.
-			}
-		}
-		if item.DeletedAt == 0 && isDeleted[item.Channel] {
+		throttle.CountStep()
+		if _, channelExists := s.options.Registry.GetChannel(item.Channel); item.DeletedAt == 0 && !channelExists && isRegistryCurrent {
 			orphans = append(orphans, item.ID)
 		} else if isDue(item) {
 			due = append(due, item.ID)

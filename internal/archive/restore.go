@@ -40,7 +40,7 @@ type RestoreResult struct {
 	// Merged items existed, and the backup has completed them or hidden them from some viewers.
 	Merged int
 	// The other items are skipped.
-	Deleted, WithoutChannel, WithoutFiles, Superseded, InProgress int
+	Deleted, WithoutChannel, WithoutFiles, Superseded, InProgress, Unverified int
 	// Unfinished counts the entries of Backup.Unfinished that the catalog lacks.
 	Unfinished int
 }
@@ -153,6 +153,8 @@ func (s *Service) RestoreBackup(ctx context.Context, backup Backup, options Rest
 			result.InProgress++
 		case existing != nil:
 			result.Unchanged++
+		case item.IsBanUnverified && !item.IsWithdrawn: // A withdrawal could not be undone.
+			result.Unverified++
 		case isSuperseded:
 			result.Superseded++
 		default:

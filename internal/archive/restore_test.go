@@ -17,7 +17,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // copyBackup returns a backup after a round trip through JSON.
@@ -207,15 +206,20 @@ func TestFailedShardOfABannedChannelStopsNoBackup(t *testing.T) {
 
 // Only the shard's log has the windows of a recent ban. Withdrawing all items instead would hide the other broadcasts for good.
 func TestBackupBesideAFailedShardRevealsNoBannedClip(t *testing.T) {
-	knownbug.ExpectFailure(t, "the restored clip is visible", func(t *testing.T) {
-		original := newFixture(t)
-		original.options.Owners = failedOwners{}
-		original.addClip(1, 0)
-		original.editItem(1, func(item *catalog.Item) { item.Channel = bannedID })
-		restored := original.newCopy()
-		restored.restoreBackup(original.copyBackup(), RestoreOptions{})
-		require.False(t, restored.isVisible(1), "the restored clip is visible")
-	})
+	original := newFixture(t)
+	original.options.Owners = failedOwners{}
+	original.addClip(1, 0)
+	original.addClip(2, 0)
+	original.editItem(1, func(item *catalog.Item) { item.Channel = bannedID })
+	restored := original.newCopy()
+	require.Equal(t, RestoreResult{Created: 1, Unverified: 1}, restored.restoreBackup(original.copyBackup(), RestoreOptions{}))
+	require.False(t, restored.isVisible(1), "the restored clip is visible")
+	require.False(t, original.catalog.FindItem(1).IsBanUnverified)
+
+	reviewed := original.copyBackup()
+	reviewed.Recordings[0].IsBanUnverified = false
+	require.Equal(t, RestoreResult{Created: 1, Unchanged: 1}, restored.restoreBackup(reviewed, RestoreOptions{}))
+	require.True(t, restored.isVisible(1))
 }
 
 func TestRestoreRefusesAnotherArchive(t *testing.T) {

@@ -204,7 +204,9 @@ func (s *server) buildHandlers() (err error) {
 	if err != nil {
 		return err
 	}
-	s.usage = usage.New(usage.Options{ServerName: s.config.Name, TakeUsage: s.dispatcher.TakeUsage, GetTime: s.clock.GetTime, Store: s.metadata, Logger: s.logger, Registerer: s.metrics})
+	s.usage = usage.New(usage.Options{
+		ServerName: s.config.Name, TakeUsage: s.dispatcher.TakeUsage, GetTime: s.clock.GetTime, RunListing: s.pacer.RunListing, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,
+	})
 	s.reporter = webhook.NewReporter(webhook.ReporterOptions{
 		IsEnabled:      func() bool { return s.hasWebhook() && s.format.GetVersion() >= 4 }, // A controller of release 0.3 supersedes no event.
 		ListPublishers: s.shards.ListPublishers, IsLive: s.registry.IsLive, Store: s.metadata, Logger: s.logger, Registerer: s.metrics,

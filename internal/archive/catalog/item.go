@@ -56,6 +56,8 @@ type Item struct {
 	IsDeletedByRequest bool `json:"-"`
 	// IsWithdrawn is set if a ban has hidden the item's broadcast for good.
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
+	// IsBanUnverified is only in a backup, whose server could not learn whether a ban covers the item.
+	IsBanUnverified bool `json:"ban_unverified,omitempty"`
 	// IsSigned is set for a clip of media that needed a playback token, and for such an item from a backup. See NeedsToken.
 	IsSigned bool `json:"signed,omitempty"`
 	// FirstRevision is at most that of the first source, or 0. Revision is that of the item's last write, and is not stored.

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // BackupVersion is the latest format version of Backup. Version 2 added protected channels.
@@ -41,10 +44,15 @@ type Backup struct {
 
 // CreateBackup returns the current registry.
 func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
+	var channels *btree.BTreeG[indexEntry]
+	var tokens []*token
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
+		all, _ := r.mirror.index.copyViews(OrderByName, false)
+		channels = all.tree
+		tokens = slices.Collect(r.mirror.tokens.iterate())
 		backup := Backup{
-			Version: BackupVersion, CreatedAt: r.GetTime().UTC().Truncate(time.Second), Channels: []ChannelSettings{},
-			Pools: r.GetPools(), Tokens: r.mirror.exportTokens(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
+			Version: BackupVersion, CreatedAt: r.GetTime().UTC().Truncate(time.Second),
+			Pools: r.GetPools(), SigningKeys: r.mirror.listSigningKeys(), Settings: r.GetSettings().Value,
 			Ladders: r.mirror.ladders.listValues(),
 		}
 		if r.HasBackupExtensions() {
@@ -53,20 +61,24 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 				backup.RetentionDays = &days
 			}
 		}
-		for record := range r.mirror.channels.iterate() {
-			if record.exists() {
-				settings := record.ChannelSettings
-				settings.Viewers = r.mirror.getViewerCount(record)
-				backup.Channels = append(backup.Channels, settings)
-				if backup.addPlaybackIDs(record); backup.ChannelOrigins != nil {
-					backup.ChannelOrigins[record.Name] = record.getOrigin()
-				}
-			}
-		}
 		return backup, nil
 	})
-	slices.SortFunc(backup.Channels, func(a, b ChannelSettings) int { return strings.Compare(a.Name, b.Name) })
-	return backup, err
+	if err != nil {
+		return backup, err
+	}
+	var throttle monotonic.Throttle
+	backup.Tokens, backup.Channels = exportTokens(tokens, channels), make([]ChannelSettings, 0, channels.Len())
+	channels.Scan(func(entry indexEntry) bool {
+		throttle.CountStep()
+		settings := entry.record.ChannelSettings
+		settings.Viewers = r.mirror.getViewerCount(entry.record)
+		backup.Channels = append(backup.Channels, settings)
+		if backup.addPlaybackIDs(entry.record); backup.ChannelOrigins != nil {
+			backup.ChannelOrigins[entry.Name] = entry.record.getOrigin()
+		}
+		return true
+	})
+	return backup, nil
 }
 
 // HasBackupExtensions reports whether every server accepts the fields that format version 5 added to a backup.

@@ -3,6 +3,8 @@ package registry
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -30,39 +32,86 @@ type ChannelPosition struct {
 }
 
 type indexEntry struct {
-	ChannelPosition
-	record *channelRecord
+	ChannelPosition // Viewers is current only in channelSet.watched.
+	record          *channelRecord
 }
 
-// channelSet has the same channels in each order.
-type channelSet map[ChannelOrder]*btree.BTreeG[indexEntry]
+func compareByViewers(a, b indexEntry) int {
+	if a.Viewers != b.Viewers {
+		return cmp.Compare(b.Viewers, a.Viewers)
+	}
+	return channel.CompareNames(a.Name, b.Name)
+}
+
+// channelSet has no tree by viewers, because a site may change the counts of all channels every few seconds.
+type channelSet struct {
+	byName, natural *btree.BTreeG[indexEntry]
+	watched         map[channel.ID]indexEntry // Those with viewers.
+}
 
 func newChannelSet() channelSet {
 	return channelSet{
-		OrderByName:  btree.NewBTreeG(func(a, b indexEntry) bool { return a.Name < b.Name }),
-		OrderNatural: btree.NewBTreeG(func(a, b indexEntry) bool { return channel.CompareNames(a.Name, b.Name) < 0 }),
-		OrderByViewers: btree.NewBTreeG(func(a, b indexEntry) bool {
-			return a.Viewers > b.Viewers || a.Viewers == b.Viewers && channel.CompareNames(a.Name, b.Name) < 0
-		}),
+		byName:  btree.NewBTreeG(func(a, b indexEntry) bool { return a.Name < b.Name }),
+		natural: btree.NewBTreeG(func(a, b indexEntry) bool { return channel.CompareNames(a.Name, b.Name) < 0 }),
+		watched: map[channel.ID]indexEntry{},
 	}
 }
 
-// replaceEntry takes an entry without a record for an absent one. Only OrderByViewers has current viewer counts.
-func (s channelSet) replaceEntry(previous, next indexEntry) {
-	for order, tree := range s {
-		if previous.record == next.record && (order != OrderByViewers || previous.Viewers == next.Viewers) {
-			continue
-		}
-		if previous.record != nil {
+// replaceEntry takes an entry without a record for an absent one. A channel never changes its name.
+func (s channelSet) replaceEntry(id channel.ID, previous, next indexEntry) {
+	if next.Viewers > 0 {
+		s.watched[id] = next
+	} else {
+		delete(s.watched, id)
+	}
+	for _, tree := range []*btree.BTreeG[indexEntry]{s.byName, s.natural} {
+		switch {
+		case previous.record == next.record:
+		case next.record == nil:
 			tree.Delete(previous)
-		}
-		if next.record != nil {
+		default:
 			tree.Set(next)
 		}
 	}
 }
 
-// channelIndex makes the cost of a list follow its length, and that of the counts constant.
+// channelView is a copy of a channelSet for one order.
+type channelView struct {
+	tree    *btree.BTreeG[indexEntry]
+	watched map[channel.ID]indexEntry // Only for OrderByViewers, in which they precede the others of tree.
+}
+
+func (s channelSet) copyView(order ChannelOrder) channelView {
+	switch order {
+	case OrderByViewers:
+		return channelView{s.natural.Copy(), maps.Clone(s.watched)}
+	case OrderNatural:
+		return channelView{tree: s.natural.Copy()}
+	}
+	return channelView{tree: s.byName.Copy()}
+}
+
+// listWatched returns, sorted, the first limit entries of watched that isSelected accepts.
+func (v channelView) listWatched(limit int, isSelected func(indexEntry) bool) (entries []indexEntry) {
+	var isCut bool // Then no entry beyond entries[limit-1] can be among them.
+	cutEntries := func() {
+		slices.SortFunc(entries, compareByViewers)
+		entries = entries[:min(len(entries), limit)]
+	}
+	for _, entry := range v.watched {
+		if isCut && compareByViewers(entry, entries[limit-1]) > 0 || !isSelected(entry) {
+			continue
+		}
+		if entries = append(entries, entry); len(entries)/2 >= limit {
+			isCut = true
+			cutEntries()
+		}
+	}
+	cutEntries()
+	return entries
+}
+
+// channelIndex makes the cost of a list follow its length and the channels with viewers, and that of the counts constant.
 type channelIndex struct {
 	isLive func(channel.ID) bool
 
@@ -91,8 +140,27 @@ func (x *channelIndex) setChannel(id channel.ID, record *channelRecord, viewers 
 			x.disabledCount++
 		}
 	}
-	x.all.replaceEntry(previous, next)
+	x.all.replaceEntry(id, previous, next)
 	x.updateLiveLocked(id)
+}
+
+// setPagedViewers applies the count in the channel's record unless isPaged is set.
+func (x *channelIndex) setPagedViewers(id channel.ID, count int, isPaged bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	entry, exists := x.entries[id]
+	if !exists {
+		return
+	}
+	if entry.Viewers = count; !isPaged {
+		entry.Viewers = entry.record.Viewers
+	}
+	x.entries[id] = entry
+	x.all.replaceEntry(id, entry, entry)
+	if _, isLive := x.liveEntries[id]; isLive {
+		x.liveEntries[id] = entry
+		x.live.replaceEntry(id, entry, entry)
+	}
 }
 
 // updateLive follows each change of isLive(id).
@@ -110,7 +178,7 @@ func (x *channelIndex) updateLiveLocked(id channel.ID) {
 	} else {
 		x.liveEntries[id] = next
 	}
-	x.live.replaceEntry(previous, next)
+	x.live.replaceEntry(id, previous, next)
 }
 
 // ChannelCounts summarizes the channels.
@@ -152,23 +220,22 @@ func (r *Registry) ReadDirectory(ctx context.Context) (Directory, error) {
 	return readCurrent(ctx, r, func() (Directory, error) { return Directory{r.mirror}, nil })
 }
 
-// copyTrees returns the channels of one revision in constant time.
-func (d Directory) copyTrees(order ChannelOrder) (all, live *btree.BTreeG[indexEntry]) {
-	d.mirror.mutex.RLock()
-	defer d.mirror.mutex.RUnlock()
-	x := d.mirror.index
+// copyViews returns the channels of one revision, if the caller holds the mirror's mutex.
+func (x *channelIndex) copyViews(order ChannelOrder, isLiveOnly bool) (selected, live channelView) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.all[order].Copy(), x.live[order].Copy()
+	if live = x.live.copyView(order); isLiveOnly {
+		return live, live
+	}
+	return x.all.copyView(order), live
 }
 
 // SelectChannels delays no write.
 func (d Directory) SelectChannels(selection ChannelSelection) (page SelectedChannels) {
-	tree, live := d.copyTrees(cmp.Or(selection.Order, OrderByName))
+	d.mirror.mutex.RLock()
+	view, live := d.mirror.index.copyViews(selection.Order, selection.Live != nil && *selection.Live)
+	d.mirror.mutex.RUnlock()
 	excludesLive := selection.Live != nil && !*selection.Live
-	if selection.Live != nil && *selection.Live {
-		tree = live
-	}
 	search := strings.ToLower(selection.Search)
 	isMatch := func(entry indexEntry) bool {
 		return search == "" || strings.Contains(strings.ToLower(entry.Name), search)
@@ -185,31 +252,45 @@ func (d Directory) SelectChannels(selection ChannelSelection) (page SelectedChan
 		})
 		return count
 	}
-	if page.Total = countMatches(tree); excludesLive {
-		page.Total -= countMatches(live)
+	if page.Total = countMatches(view.tree); excludesLive {
+		page.Total -= countMatches(live.tree)
 	}
-	addEntry := func(entry indexEntry) bool {
-		if !isMatch(entry) || selection.After != nil && !tree.Less(indexEntry{ChannelPosition: *selection.After}, entry) {
+	var after indexEntry
+	isByViewers, isLess := selection.Order == OrderByViewers, view.tree.Less
+	if selection.After != nil {
+		after.ChannelPosition = *selection.After
+	}
+	if isByViewers {
+		isLess = func(a, b indexEntry) bool { return compareByViewers(a, b) < 0 }
+	}
+	isSelected := func(entry indexEntry) bool {
+		if !isMatch(entry) || selection.After != nil && !isLess(after, entry) {
+			return false
+		} else if !excludesLive {
 			return true
-		} else if excludesLive {
-			if _, isLive := live.Get(entry); isLive {
-				return true
-			}
 		}
-		if page.HasMore = len(page.Channels) == selection.Limit; page.HasMore {
+		_, isLive := live.tree.Get(entry)
+		return !isLive
+	}
+	maxCount := min(page.Total-1, selection.Limit) + 1 // One beyond the page shows that another follows.
+	entries, start := view.listWatched(max(1, maxCount), isSelected), after
+	if isByViewers && after.Viewers > 0 {
+		start = indexEntry{} // The empty name precedes all others.
+	}
+	view.tree.Ascend(start, func(entry indexEntry) bool {
+		if len(entries) >= maxCount {
 			return false
 		}
-		match := d.mirror.toChannel(entry.record)
-		if selection.Order == OrderByViewers {
-			match.Viewers = entry.Viewers
+		if entry.Viewers = 0; isSelected(entry) && view.watched[entry.record.ID].record == nil {
+			entries = append(entries, entry)
 		}
-		page.Channels = append(page.Channels, match)
-		return len(page.Channels) < page.Total
-	}
-	if selection.After != nil {
-		tree.Ascend(indexEntry{ChannelPosition: *selection.After}, addEntry)
-	} else if page.Total > 0 {
-		tree.Scan(addEntry)
+		return true
+	})
+	page.HasMore, page.Channels = len(entries) > selection.Limit, make([]channel.Channel, min(len(entries), selection.Limit))
+	for index := range page.Channels {
+		if page.Channels[index] = d.mirror.toChannel(entries[index].record); isByViewers {
+			page.Channels[index].Viewers = entries[index].Viewers // The next page's position.
+		}
 	}
 	return page
 }

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"iter"
 	"log/slog"
+	"maps"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // table holds the immutable records under one key prefix, by the rest of their key.
@@ -37,6 +39,15 @@ func (t *table[Record]) iterate() iter.Seq[*Record] {
 	}
 }
 
+func (t *table[Record]) containsRecord(isMatch func(*Record) bool) bool {
+	for record := range t.iterate() {
+		if isMatch(record) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *table[Record]) set(name string, record *Record) {
 	previous := t.get(name)
 	if record == nil {
@@ -49,21 +60,17 @@ func (t *table[Record]) set(name string, record *Record) {
 	}
 }
 
-// apply never removes a record that the change retains, so lookups continue during a snapshot.
-func (t *table[Record]) apply(change kv.Change, m *mirror) {
-	present := map[string]bool{}
+// apply takes no snapshot.
+func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 	for _, entry := range change.Entries {
 		name, found := strings.CutPrefix(entry.Key, t.prefix)
 		if !found {
 			continue
 		}
-		if present[name] = true; change.IsSnapshot && m.revisions[entry.Key] == entry.Revision {
-			continue // Lookups wait for the mutex, and 300,000 channels take seconds to decode.
-		}
 		var record *Record
 		if entry.Revision != 0 {
 			if err := json.Unmarshal(entry.Value, &record); err != nil {
-				m.logger.Error("ignoring a malformed registry record", "prefix", t.prefix, "revision", entry.Revision, "error", err)
+				logger.Error("ignoring a malformed registry record", "prefix", t.prefix, "revision", entry.Revision, "error", err)
 				continue
 			}
 			if revised, hasRevision := any(record).(interface{ setRevision(int64) }); hasRevision && record != nil {
@@ -74,13 +81,6 @@ func (t *table[Record]) apply(change kv.Change, m *mirror) {
 			}
 		}
 		t.set(name, record)
-	}
-	if change.IsSnapshot {
-		for name := range t.records.Range {
-			if !present[name.(string)] {
-				t.set(name.(string), nil)
-			}
-		}
 	}
 }
 
@@ -96,10 +96,11 @@ type mirror struct {
 	marks        table[channelMarks]  // By channel name.
 	policies     table[policyHistory] // By channel name.
 	viewerPages  table[viewerPage]
-	keyOwners    table[string]     // Channel name by stream key hash.
-	receipts     table[string]     // ID of the last commit by server name.
-	tokens       table[token]      // By hash.
-	adminTokens  table[token]      // A subset of tokens, of which most may be read tokens.
+	keyOwners    table[string] // Channel name by stream key hash.
+	receipts     table[string] // ID of the last commit by server name.
+	tokens       table[token]  // By hash.
+	adminTokens  table[token]  // A subset of tokens, of which most may be read tokens.
+	tokensByID   table[token]
 	staleTokens  table[struct{}]   // By hash; see SeedTrust.
 	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
 	seeding      table[seedState]  // Only operatorSeedName.
@@ -119,7 +120,8 @@ type mirror struct {
 func newMirror(logger *slog.Logger) *mirror {
 	m := &mirror{getTime: time.Now, logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
-	m.index, m.viewerPages.onChange = newChannelIndex(m.isLive), m.indexViewerPage
+	m.index = newChannelIndex(m.isLive)
+	m.viewerPages.onChange = func(previous, current *viewerPage) { previous.visitChanges(current, m.index.setPagedViewers) }
 	m.marks.prefix, m.policies.prefix = settingsPrefix+"marks/", settingsPrefix+"policies/"
 	m.channels.complete = func(record *channelRecord) {
 		m.attachMarks(record)
@@ -159,25 +161,12 @@ func (m *mirror) indexChannel(previous, current *channelRecord) {
 	}
 }
 
-func (m *mirror) indexViewerPage(previous, current *viewerPage) {
-	for _, pages := range [][2]*viewerPage{{previous, current}, {current, previous}} {
-		for id, count := range pages[0].iterate() {
-			if otherCount, isFound := pages[1].findCount(id); isFound && otherCount == count {
-				continue
-			}
-			if record := loadRecord[channelRecord](&m.channelsByID, id); record != nil {
-				m.index.setChannel(id, record, m.getViewerCount(record))
-			}
-		}
-	}
-}
-
 func (m *mirror) indexToken(previous, current *token) {
 	record := cmp.Or(current, previous)
 	if record == nil {
 		return
 	}
-	if record.Role == RoleAdmin {
+	if m.tokensByID.set(record.ID, current); record.Role == RoleAdmin {
 		m.adminTokens.set(record.Hash, current)
 	}
 	if record.Role != RoleRead {
@@ -185,26 +174,49 @@ func (m *mirror) indexToken(previous, current *token) {
 	}
 }
 
+// listDifferences returns the change that leads to a snapshot. It needs no mutex, because only its caller writes
+// revisions. Lookups would otherwise wait for the seconds that 300,000 channels take.
+func (m *mirror) listDifferences(snapshot []kv.Entry) (entries []kv.Entry) {
+	if m.revisions == nil {
+		return snapshot
+	}
+	var throttle monotonic.Throttle
+	removed := maps.Clone(m.revisions)
+	for _, entry := range snapshot {
+		if throttle.CountStep(); removed[entry.Key] != entry.Revision {
+			entries = append(entries, entry)
+		}
+		delete(removed, entry.Key)
+	}
+	for key := range removed {
+		entries = append(entries, kv.Entry{Key: key})
+	}
+	return entries
+}
+
 func (m *mirror) apply(change kv.Change) {
+	if change.IsSnapshot {
+		change.Entries = m.listDifferences(change.Entries)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.ladders.apply(change, m)  // Before the channels that name them.
-	m.marks.apply(change, m)    // Before the channels that attach them.
-	m.policies.apply(change, m) // Likewise.
-	m.channels.apply(change, m)
-	m.viewerPages.apply(change, m)
-	m.keyOwners.apply(change, m)
-	m.receipts.apply(change, m)
-	m.pools.apply(change, m)
-	m.tokens.apply(change, m)
-	m.settings.apply(change, m)
-	m.signingKeys.apply(change, m)
-	m.staleTokens.apply(change, m)
-	m.revocations.apply(change, m)
-	m.seeding.apply(change, m)
-	m.drains.apply(change, m)
-	if change.IsSnapshot {
-		m.revisions = map[string]int64{}
+	m.ladders.apply(change, m.logger)  // Before the channels that name them.
+	m.marks.apply(change, m.logger)    // Before the channels that attach them.
+	m.policies.apply(change, m.logger) // Likewise.
+	m.channels.apply(change, m.logger)
+	m.viewerPages.apply(change, m.logger)
+	m.keyOwners.apply(change, m.logger)
+	m.receipts.apply(change, m.logger)
+	m.pools.apply(change, m.logger)
+	m.tokens.apply(change, m.logger)
+	m.settings.apply(change, m.logger)
+	m.signingKeys.apply(change, m.logger)
+	m.staleTokens.apply(change, m.logger)
+	m.revocations.apply(change, m.logger)
+	m.seeding.apply(change, m.logger)
+	m.drains.apply(change, m.logger)
+	if m.revisions == nil {
+		m.revisions = make(map[string]int64, len(change.Entries))
 	}
 	for _, entry := range change.Entries {
 		if m.revisions[entry.Key] = entry.Revision; entry.Revision == 0 {
@@ -212,6 +224,15 @@ func (m *mirror) apply(change kv.Change) {
 		}
 	}
 	broadcastSignal(&m.changed)
+}
+
+// countReadStep lets a long loop that holds the read lock yield to changes, for which every lookup soon waits.
+func (m *mirror) countReadStep(throttle *monotonic.Throttle) {
+	throttle.CountStepWith(func(sleep func()) {
+		m.mutex.RUnlock()
+		defer m.mutex.RLock()
+		sleep()
+	})
 }
 
 // waitForHead returns once the mirror includes the write that set the head at revision.

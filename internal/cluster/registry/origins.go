@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 const (
@@ -63,7 +64,9 @@ func (s *restoration) describeOtherChannel(saved ChannelSettings, existing *chan
 func (r *Registry) MatchChannels(ctx context.Context, backup Backup) (map[string]channel.ID, error) {
 	return readCurrent(ctx, r, func() (map[string]channel.ID, error) {
 		ids := map[string]channel.ID{}
+		var throttle monotonic.Throttle
 		for _, saved := range backup.Channels {
+			r.mirror.countReadStep(&throttle)
 			if existing := r.mirror.channels.get(saved.Name); existing.exists() && backup.isSameChannel(saved, existing) {
 				ids[saved.Name] = existing.ID
 			}

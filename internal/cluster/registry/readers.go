@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // ErrForbidden refuses a valid token for a request outside its role or scope.
@@ -74,11 +77,15 @@ func (r *Registry) IsAdminToken(secret string) bool {
 	return r.mirror.isValidFor(r.mirror.tokens.get(hashSecret(secret)), RoleAdmin)
 }
 
-// exportTokens returns the tokens of a backup, which has no channel IDs. So it omits those of deleted channels.
-func (m *mirror) exportTokens() []*token {
-	tokens := slices.DeleteFunc(m.listTokens(), m.hasOutlivedChannel)
-	for index, record := range tokens {
-		tokens[index] = &token{Token: record.Token, Hash: record.Hash}
+// exportTokens returns the tokens of a backup, which has no channel IDs. So it omits those of channels that are not among channels.
+func exportTokens(records []*token, channels *btree.BTreeG[indexEntry]) []*token {
+	var throttle monotonic.Throttle
+	tokens := make([]*token, 0, len(records))
+	for _, record := range sortTokens(records) {
+		throttle.CountStep()
+		if target, exists := channels.Get(indexEntry{ChannelPosition: ChannelPosition{Name: record.Channel}}); record.Channel == "" || exists && target.record.ID == record.ChannelID {
+			tokens = append(tokens, &token{Token: record.Token, Hash: record.Hash})
+		}
 	}
 	return tokens
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // ConflictPolicy decides about a channel or pool that exists with other settings than in the backup.
@@ -96,13 +98,14 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) {
 		plan.isUnused = r.CountChannels().Total == 0
 		plan.mayLackTombstones = r.mirror.mayLackTombstonesSince(backup.CreatedAt)
-		return runRestoreSteps(newDraft(r.mirror), steps, plan, result)
+		var throttle monotonic.Throttle // Each commit checks its steps again, so this run needs no single revision.
+		return runRestoreSteps(newDraft(r.mirror), steps, plan, result, func() { r.mirror.countReadStep(&throttle) })
 	}); err != nil {
 		return result, err
 	}
 	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
 		total, err := commitWrite(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
-			return runRestoreSteps(d, chunk, plan, result)
+			return runRestoreSteps(d, chunk, plan, result, func() {})
 		})
 		if err != nil {
 			return result, fmt.Errorf("restore is incomplete and can be repeated: %w", err)
@@ -127,8 +130,9 @@ type restorePlan struct {
 // mayLackTombstonesSince reports whether a channel may have been deleted after instant, and its tombstone
 // has expired. A cluster is no older than its tokens. A list of channels to import has the zero instant.
 func (m *mirror) mayLackTombstonesSince(instant time.Time) bool {
-	tokens := m.listTokens()
-	return !instant.IsZero() && m.getTime().Sub(instant) > tombstoneLifetime && len(tokens) > 0 && m.getTime().Sub(tokens[0].CreatedAt) > tombstoneLifetime
+	now := m.getTime()
+	isOld := func(record *token) bool { return now.Sub(record.CreatedAt) > tombstoneLifetime }
+	return !instant.IsZero() && now.Sub(instant) > tombstoneLifetime && (m.adminTokens.containsRecord(isOld) || m.tokens.containsRecord(isOld))
 }
 
 // getInterimKeyHash matches no stream key. A channel has it from the loss of its key to another until its own restoration.
@@ -144,10 +148,11 @@ type restoration struct {
 
 // runRestoreSteps adds to counts. After a conflict the draft still holds the other steps' writes,
 // each of which is valid by itself.
-func runRestoreSteps(d *draft, steps []func(*restoration), plan restorePlan, counts RestoreResult) (RestoreResult, error) {
+func runRestoreSteps(d *draft, steps []func(*restoration), plan restorePlan, counts RestoreResult, afterStep func()) (RestoreResult, error) {
 	s := restoration{draft: d, restorePlan: plan, result: counts}
 	for _, step := range steps {
 		step(&s)
+		afterStep()
 	}
 	if len(s.conflicts) > 0 {
 		examples := strings.Join(s.conflicts[:min(len(s.conflicts), 5)], "; ")

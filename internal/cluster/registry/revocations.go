@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // RevocationsFileName is the file that holds Revocations, in the directory of the token files.
@@ -53,7 +55,9 @@ func (r *Registry) GetRevocations() Revocations {
 	for id, revocation := range r.mirror.revocations.records.Range {
 		revocations[id.(string)] = *revocation.(*Revocation)
 	}
+	var throttle monotonic.Throttle
 	for record := range r.mirror.tokens.iterate() {
+		throttle.CountStep()
 		if revocation := (Revocation{record.RevokedAt, record.ExpiresAt}); revocation != (Revocation{}) && record.Role != RoleRead {
 			revocations[record.ID] = revocation
 		}
@@ -117,7 +121,7 @@ func (r *Registry) storeRevocations(ctx context.Context, revocations Revocations
 	listTokens := func() ([]*token, error) {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
-		return readAfterBarrier(ctx, r, func() ([]*token, error) { return r.mirror.listTokens(), nil })
+		return readAfterBarrier(ctx, r, func() ([]*token, error) { return slices.Collect(r.mirror.tokens.iterate()), nil })
 	}
 	records, err := listTokens()
 	if err != nil {

@@ -137,7 +137,7 @@ func (d *draft) addConfiguredToken(record token, mayBeStale bool) {
 	case !isRevoked && mayBeStale:
 		d.staleTokens.putDrafted(d, record.Hash, struct{}{})
 	case isRevoked || d.staleTokens.getDrafted(d, record.Hash) == nil:
-		if len(d.listTokens()) == 0 && d.seeding.getDrafted(d, operatorSeedName) == nil {
+		if !d.tokens.containsRecord(func(*token) bool { return true }) && d.seeding.getDrafted(d, operatorSeedName) == nil {
 			d.seeding.putDrafted(d, operatorSeedName, seedPending)
 		}
 		d.putToken(record)

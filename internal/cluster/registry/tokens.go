@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // Token roles.
@@ -126,14 +127,12 @@ func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	}
 	_, err := commitWrite(ctx, r, 1, func(d *draft) (any, error) {
 		var target *token
-		hasOtherAdmin := false
-		for mirrored := range d.tokens.iterate() {
-			if mirrored.ID == id {
-				target = d.tokens.getDrafted(d, mirrored.Hash)
-			} else if !hasOtherAdmin && mirrored.isPermanentAdmin() { // Each read adds a condition, so one such token suffices.
-				hasOtherAdmin = d.tokens.getDrafted(d, mirrored.Hash).isPermanentAdmin()
-			}
+		if mirrored := d.tokensByID.get(id); mirrored != nil {
+			target = d.tokens.getDrafted(d, mirrored.Hash)
 		}
+		hasOtherAdmin := d.adminTokens.containsRecord(func(mirrored *token) bool { // Each read adds a condition, so one such token suffices.
+			return mirrored.ID != id && mirrored.isPermanentAdmin() && d.tokens.getDrafted(d, mirrored.Hash).isPermanentAdmin()
+		})
 		switch {
 		case target == nil:
 			// id is not quoted, because a user may have passed the secret.
@@ -156,13 +155,21 @@ func (t Token) isPermanentAdmin() bool {
 
 // ListTokens returns all tokens, oldest first. It delays no write, so it may include a part of a concurrent one.
 func (d Directory) ListTokens() (tokens []Token) {
-	for _, record := range d.mirror.listTokens() {
+	for _, record := range sortTokens(slices.Collect(d.mirror.tokens.iterate())) {
 		tokens = append(tokens, record.Token)
 	}
 	return tokens
 }
 
-func (m *mirror) listTokens() []*token { return slices.SortedFunc(m.tokens.iterate(), compareTokens) }
+// sortTokens must not run under the mirror's mutex.
+func sortTokens(tokens []*token) []*token {
+	var throttle monotonic.Throttle
+	slices.SortFunc(tokens, func(a, b *token) int {
+		throttle.CountStep()
+		return compareTokens(a, b)
+	})
+	return tokens
+}
 
 func compareTokens(a, b *token) int {
 	return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), strings.Compare(a.ID, b.ID))

@@ -72,3 +72,17 @@ func (p *viewerPage) iterate() iter.Seq2[channel.ID, int] {
 		}
 	}
 }
+
+// visitChanges calls visit for each entry that next adds or changes, and with isPaged false for each that it lacks.
+func (p *viewerPage) visitChanges(next *viewerPage, visit func(id channel.ID, count int, isPaged bool)) {
+	for id, count := range next.iterate() {
+		if previousCount, isFound := p.findCount(id); !isFound || previousCount != count {
+			visit(id, count, true)
+		}
+	}
+	for id := range p.iterate() {
+		if _, isFound := next.findCount(id); !isFound {
+			visit(id, 0, false)
+		}
+	}
+}

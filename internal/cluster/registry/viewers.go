@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // A channel's viewer count is the one in its viewerPage if that has one, and otherwise the one in its record.
@@ -28,7 +29,9 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 	}
 	countsByPage, err := readCurrent(ctx, r, func() (map[string]map[channel.ID]int, error) {
 		countsByPage := map[string]map[channel.ID]int{}
+		var throttle monotonic.Throttle
 		for name, count := range viewersByName {
+			r.mirror.countReadStep(&throttle)
 			if record := r.mirror.channels.get(name); !record.exists() {
 				unknownNames = append(unknownNames, name)
 			} else if r.mirror.getViewerCount(record) != count {

@@ -78,8 +78,11 @@ func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 // refuses a backup with one, but would make that item public.
 func (f *backupFile) removeImpliedSignedMarks() {
 	isSigned := f.mapSignedChannels()
-	for _, item := range f.Recordings { // They are copies.
-		item.IsSigned = item.IsSigned && item.Kind != catalog.KindEvidence && !isSigned[item.ChannelName]
+	for index, item := range f.Recordings {
+		if item.IsSigned && (item.Kind == catalog.KindEvidence || isSigned[item.ChannelName]) {
+			f.Recordings[index] = new(*item)
+			f.Recordings[index].IsSigned = false
+		}
 	}
 }
 
@@ -186,7 +189,7 @@ func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, opt
 	}
 	result.addRecordings(registry.RestoreResult{
 		Created: counts.Created, Unchanged: counts.Unchanged, Overwritten: counts.Merged,
-		Skipped: counts.Deleted + counts.WithoutChannel + counts.WithoutFiles + counts.Superseded + counts.InProgress,
+		Skipped: counts.Deleted + counts.WithoutChannel + counts.WithoutFiles + counts.Superseded + counts.InProgress + counts.Unverified,
 	})
 	result.warnIf(counts.WithoutChannel > 0, "Recordings were skipped because their channel is missing, was deleted, or is not the backup's channel of that name.")
 	result.warnIf(counts.WithoutFiles > 0, "Recordings were skipped because the archive lacks their files. They were purged or still in the spool, or archive.url is not the original's.")
@@ -204,8 +207,8 @@ func (h *Handler) restoreRecordings(ctx context.Context, backup *backupFile, opt
 }
 
 // UnverifiedBansFormat takes archive.Backup.UnverifiedBans.
-const UnverifiedBansFormat = "The shards of the channels %q did not answer during the backup, so it may list a banned broadcast as not withdrawn. " +
-	"Take another backup, or after a restore delete that broadcast's recordings and clips before you lift the ban."
+const UnverifiedBansFormat = "The shards of the channels %q did not answer during the backup, so it marks the recordings and clips that a ban may cover with ban_unverified, " +
+	"and a restore skips them. Take another backup, or remove that field from the entries that viewers may see, and restore the file again."
 
 // replacementAdvice is in the result of a restore, and in the status.
 const replacementAdvice = "No restored recording is purged, even if it expires or is deleted, because the original cluster may still use its files. " +

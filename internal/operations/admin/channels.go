@@ -65,8 +65,6 @@ type ViewerUpdateResult struct {
 	Unknown []string `json:"unknown"` // Names without a channel.
 }
 
-func (h *Handler) isLive(c channel.Channel) bool { return !c.Disabled && h.registry.IsLive(c.ID) }
-
 func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
 	var passphrase string
 	if streamKey != "" && h.derivePassphrase != nil {

@@ -73,6 +73,7 @@ type Handler struct {
 	runListing      func(context.Context, func()) error
 	listingBytes    *semaphore.Weighted
 	maxListingBytes int64
+	backupSlots     *semaphore.Weighted
 }
 
 // NewHandler validates options.
@@ -84,6 +85,7 @@ func NewHandler(options Options) (*Handler, error) {
 		registry: options.Registry, describer: options.Describer, collectRuns: options.CollectRuns, ladder: options.Ladder, logger: options.Logger,
 		derivePassphrase: options.DerivePassphrase, lenders: options.Lenders, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
 		runListing: options.RunListing, listingBytes: semaphore.NewWeighted(options.MaxListingBytes), maxListingBytes: options.MaxListingBytes,
+		backupSlots: semaphore.NewWeighted(maxBackupCount),
 	}, nil
 }
 
@@ -131,7 +133,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		backupPattern:                                 h.createBackup,
 		restorePattern:                                h.restoreBackup,
 	} {
-		handle := h.requireRole(pattern, func(w http.ResponseWriter, r *http.Request) {
+		handle := func(w http.ResponseWriter, r *http.Request) {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
 			if pattern == backupPattern || pattern == restorePattern {
 				w = extendDeadlines(w, r)
@@ -150,13 +152,18 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 				WriteError(w, err)
 			case isListing:
 				h.writeListing(w, r, status, buildBody)
+			case pattern == backupPattern:
+				writeBackup(w, body.(backupFile))
 			case status == http.StatusNoContent:
 				w.WriteHeader(status)
 			default:
 				httpapi.WriteJSON(w, status, body)
 			}
-		})
-		if pattern == healthPattern {
+		}
+		if pattern == backupPattern {
+			handle = h.limitBackups(handle)
+		}
+		if handle = h.requireRole(pattern, handle); pattern == healthPattern {
 			handle = allowAnyOrigin(handle)
 		}
 		router.HandleFunc(pattern, handle)

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -48,7 +49,7 @@ func TestDirectoryRequestCostsNothingPerOfflineChannel(t *testing.T) {
 	require.Less(t, fullTime, maxRatio*emptyTime, "with %d offline channels, a request takes %v instead of %v", channelCount, fullTime, emptyTime)
 }
 
-// stalledWriter belongs to a client that reads only one byte until reader is closed.
+// stalledWriter belongs to a client that does not read.
 type stalledWriter struct {
 	http.ResponseWriter
 	body *io.PipeWriter
@@ -56,27 +57,50 @@ type stalledWriter struct {
 
 func (s stalledWriter) Write(data []byte) (int, error) { return s.body.Write(data) }
 
-func TestUnreadListsAreBounded(t *testing.T) {
-	const largeList = "/v1/channels?limit=25000"
-	server := admintest.Start(t)
-	createChannels(t, server, admintest.MaxListingBytes/300) // A channel has 200 to 300 bytes.
+// startStalledRequest returns once the response has begun.
+func startStalledRequest(t *testing.T, server *admintest.Server, path string) (finishRequest func()) {
 	reader, writer := io.Pipe()
-	isDone := make(chan struct{})
 	go func() {
-		defer close(isDone)
-		request := httptest.NewRequest(http.MethodGet, largeList, nil)
+		defer writer.Close()
+		request := httptest.NewRequest(http.MethodGet, path, nil)
 		request.Header.Set("Authorization", "Bearer "+admintest.Token)
 		server.Handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), writer}, request)
 	}()
 	_, err := reader.Read(make([]byte, 1))
 	require.NoError(t, err)
+	return func() {
+		_, err := io.Copy(io.Discard, reader)
+		require.NoError(t, err)
+	}
+}
+
+func TestUnreadListsAreBounded(t *testing.T) {
+	const largeList = "/v1/channels?limit=25000"
+	server := admintest.Start(t)
+	createChannels(t, server, admintest.MaxListingBytes/300) // A channel has 200 to 300 bytes.
+	finishRequest := startStalledRequest(t, server, largeList)
 	status, body := sendRequest(t, server, admintest.Token, "GET "+largeList, "")
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, body, "lower limit")
 	status, _ = sendRequest(t, server, admintest.Token, "GET /v1/channels", "")
 	require.Equal(t, http.StatusOK, status)
-	require.NoError(t, reader.Close())
-	<-isDone
+	finishRequest()
 	status, _ = sendRequest(t, server, admintest.Token, "GET "+largeList, "")
 	require.Equal(t, http.StatusOK, status)
+}
+
+func TestUnreadBackupsAreBounded(t *testing.T) {
+	server := admintest.Start(t)
+	createChannels(t, server, 3)
+	closeFirst := startStalledRequest(t, server, "/v1/backup")
+	defer startStalledRequest(t, server, "/v1/backup")()
+	status, _ := sendRequest(t, server, admintest.Token, "GET /v1/backup", "")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	closeFirst()
+	status, body := sendRequest(t, server, admintest.Token, "GET /v1/backup", "")
+	require.Equal(t, http.StatusOK, status)
+	var backup registry.Backup
+	require.NoError(t, json.Unmarshal([]byte(body), &backup))
+	require.Len(t, backup.Channels, 3)
+	require.Len(t, backup.Tokens, 1)
 }

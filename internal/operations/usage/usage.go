@@ -43,8 +43,10 @@ var errConflict = errors.New("another write came first")
 type Options struct {
 	ServerName string
 	// TakeUsage returns the usage by pool since its previous call.
-	TakeUsage  func() map[string]lending.CoreSeconds
-	GetTime    func() time.Time
+	TakeUsage func() map[string]lending.CoreSeconds
+	GetTime   func() time.Time
+	// RunListing, if set, decides when a read may decode up to Retention of records.
+	RunListing func(ctx context.Context, work func()) error
 	Store      kv.Store
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -201,6 +203,16 @@ func (l *Ledger) ReadUsage(ctx context.Context, pool string, from, to time.Time)
 	if err != nil {
 		return total, err
 	}
+	var decodingErr error
+	if decode := func() { total, decodingErr = sumUsage(entries, pool, from, to) }; l.options.RunListing == nil {
+		decode()
+	} else if err := l.options.RunListing(ctx, decode); err != nil {
+		return lending.CoreSeconds{}, err
+	}
+	return total, decodingErr
+}
+
+func sumUsage(entries []kv.Entry, pool string, from, to time.Time) (total lending.CoreSeconds, _ error) {
 	firstKey, lastKey := formatDayKey(pool, from.Add(-time.Hour)), formatDayKey(pool, to)
 	for _, entry := range entries {
 		if isDay := entry.Key < keyPrefix+pool+"/servers/"; isDay && (entry.Key < firstKey || entry.Key > lastKey) {

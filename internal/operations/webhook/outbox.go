@@ -11,13 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
-	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -26,6 +25,8 @@ const (
 	minRetryDelay         = timing.Failure
 	maxRetryDelay         = timing.Housekeeping
 	maxDeleteBatchSize    = 100
+	// failurePause follows a failed request while other channels wait, so that an outage of the receiver costs at most 640 requests a second.
+	failurePause = timing.Poll
 )
 
 type pendingEvent struct {
@@ -38,23 +39,29 @@ type pendingEvent struct {
 // outbox is the delivery state of one term as controller.
 type outbox struct {
 	*Sender
-	group        sync.WaitGroup
-	requestSlots *semaphore.Weighted
-	failureLog   rate.Sometimes
+	group      sync.WaitGroup
+	failureLog rate.Sometimes
 	// finishedKeys is deleted in order, so a successor never finds an event without the later ones of its channel.
 	finishedKeys chan string
 	checkpoints  []checkpoint // Of the previous controller.
 
 	mutex        sync.Mutex
 	storedEvents map[string]pendingEvent // By key.
-	// queues has an entry, by channel name, exactly while a goroutine serves that channel.
+	// queues has an entry, by channel name, exactly while that channel has an unfinished event.
 	queues map[string]*eventQueue
+	// ready has the channels that wait for one of the goroutines, those without a failure first.
+	ready          priority.Queue[*eventQueue]
+	goroutineCount int
 }
 
-// eventQueue holds the events of a channel that follow the one being delivered.
+// eventQueue holds the events of a channel in order. It takes no goroutine while it waits for a retry.
 type eventQueue struct {
-	events []pendingEvent
-	added  chan struct{}
+	channelName string
+	events      []pendingEvent
+	isScheduled bool // It is in outbox.ready, or a goroutine serves it.
+	// These belong to the first event.
+	failureCount uint64
+	retryAt      time.Time
 }
 
 // supersedes reports whether a later event of a channel replaces an earlier one while its delivery fails. So a receiver that
@@ -72,7 +79,6 @@ func supersedes(laterType, earlierType string) bool {
 func newOutbox(sender *Sender) *outbox {
 	return &outbox{
 		Sender:       sender,
-		requestSlots: semaphore.NewWeighted(maxConcurrentRequests),
 		failureLog:   rate.Sometimes{Interval: timing.Session},
 		finishedKeys: make(chan string, maxDeleteBatchSize),
 		storedEvents: map[string]pendingEvent{},
@@ -86,6 +92,9 @@ func (o *outbox) run(ctx context.Context) {
 	o.group.Go(func() { monotonic.Repeat(ctx, saveInterval, func() { o.saveAges(ctx, saveInterval) }) })
 	o.group.Go(func() { o.deleteFinishedEvents(ctx) })
 	o.options.Store.Watch(ctx, channel.EventKeyPrefix, func(change kv.Change) { o.applyChange(ctx, change) })
+	o.mutex.Lock() // A timer that gets it later sees that ctx has ended.
+	clear(o.queues)
+	o.mutex.Unlock()
 	o.group.Wait()
 }
 
@@ -117,36 +126,100 @@ func (o *outbox) applyChange(ctx context.Context, change kv.Change) {
 		}
 		queue := o.queues[event.Channel]
 		if queue == nil {
-			queue = &eventQueue{added: make(chan struct{}, 1)}
+			queue = &eventQueue{channelName: event.Channel}
 			o.queues[event.Channel] = queue
-			o.group.Go(func() { o.serveChannel(ctx, event.Channel, queue) })
 		}
 		queue.events = append(queue.events, event)
-		notify.Send(queue.added)
+		o.scheduleLocked(ctx, queue)
 	}
 }
 
-func (o *outbox) takeEvent(channelName string) (event pendingEvent, found bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	queue := o.queues[channelName]
-	if len(queue.events) == 0 {
-		delete(o.queues, channelName)
-		return event, false
+func (o *outbox) scheduleLocked(ctx context.Context, queue *eventQueue) {
+	if queue.isScheduled || len(queue.events) == 0 || ctx.Err() != nil {
+		return
 	}
-	event, queue.events = queue.events[0], queue.events[1:]
-	return event, true
+	queue.isScheduled = true
+	if o.ready.Push(priority.Level(min(queue.failureCount, 1)), queue); o.goroutineCount < maxConcurrentRequests {
+		o.goroutineCount++
+		o.group.Go(func() { o.serveReadyQueues(ctx) })
+	}
 }
 
-// takeSuperseded removes the superseded events from the queue behind a failed one, and reports whether that is superseded too.
-func (o *outbox) takeSuperseded(failed pendingEvent, queue *eventQueue) (keys []string, isSuperseded bool) {
+// takeReadyQueue returns nil to a goroutine that must exit.
+func (o *outbox) takeReadyQueue(ctx context.Context) (_ *eventQueue, first pendingEvent) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	item := o.ready.Peek()
+	if item == nil || ctx.Err() != nil {
+		o.goroutineCount--
+		return nil, first
+	}
+	o.ready.Remove(item)
+	return item.Value, item.Value.events[0]
+}
+
+func (o *outbox) serveReadyQueues(ctx context.Context) {
+	for queue, event := o.takeReadyQueue(ctx); queue != nil; queue, event = o.takeReadyQueue(ctx) {
+		isDue := !time.Now().Before(queue.retryAt) // Otherwise an event was added, which may supersede others.
+		isFinished := isDue && o.attemptDelivery(ctx, event, queue.failureCount)
+		if isDue && !isFinished {
+			o.delayRetry(ctx, queue)
+		}
+		for keys := o.advanceQueue(ctx, queue, isFinished); len(keys) > 0; keys = o.advanceQueue(ctx, queue, false) {
+			o.finishEvents(ctx, keys...)
+		}
+		if isDue && !isFinished && o.hasReadyQueues() {
+			monotonic.Sleep(ctx, failurePause)
+		}
+	}
+}
+
+func (o *outbox) hasReadyQueues() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.ready.Peek() != nil
+}
+
+func (o *outbox) delayRetry(ctx context.Context, queue *eventQueue) {
+	delay := addJitter(min(minRetryDelay<<min(queue.failureCount, 16), maxRetryDelay))
+	queue.failureCount, queue.retryAt = queue.failureCount+1, time.Now().Add(delay)
+	time.AfterFunc(delay, func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.scheduleLocked(ctx, queue)
+	})
+}
+
+// advanceQueue returns the keys of the events that leave the queue: the first if it isFinished, and those that are superseded while
+// it fails. Once there are none, it ends the caller's turn. So those keys are deleted before any later event of the channel.
+func (o *outbox) advanceQueue(ctx context.Context, queue *eventQueue, isFinished bool) (keys []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !isFinished && queue.failureCount > 0 {
+		keys, isFinished = queue.takeSuperseded()
+	}
+	if isFinished {
+		keys, queue.events = append(keys, queue.events[0].entry.Key), queue.events[1:]
+		queue.failureCount, queue.retryAt = 0, time.Time{}
+	}
+	if len(keys) > 0 {
+		return keys
+	}
+	if queue.isScheduled = false; len(queue.events) == 0 {
+		delete(o.queues, queue.channelName)
+	} else if !time.Now().Before(queue.retryAt) {
+		o.scheduleLocked(ctx, queue)
+	}
+	return nil
+}
+
+// takeSuperseded removes the superseded events behind the first, and reports whether that is superseded too.
+func (q *eventQueue) takeSuperseded() (keys []string, isSuperseded bool) {
 	var kept []pendingEvent
 	isSupersededByKept := func(event pendingEvent) bool {
 		return slices.ContainsFunc(kept, func(later pendingEvent) bool { return supersedes(later.Type, event.Type) })
 	}
-	for _, event := range slices.Backward(queue.events) {
+	for _, event := range slices.Backward(q.events[1:]) {
 		if strings.HasPrefix(event.Type, "publisher.") && isSupersededByKept(event) {
 			keys = append(keys, event.entry.Key)
 		} else {
@@ -154,20 +227,18 @@ func (o *outbox) takeSuperseded(failed pendingEvent, queue *eventQueue) (keys []
 		}
 	}
 	slices.Reverse(kept)
-	queue.events = kept
-	return keys, isSupersededByKept(failed)
+	q.events = append(q.events[:1], kept...)
+	return keys, isSupersededByKept(q.events[0])
 }
 
-// finishEvents returns false if ctx ends first.
-func (o *outbox) finishEvents(ctx context.Context, keys ...string) bool {
+func (o *outbox) finishEvents(ctx context.Context, keys ...string) {
 	for _, key := range keys {
 		select {
 		case o.finishedKeys <- key:
 		case <-ctx.Done():
-			return false
+			return
 		}
 	}
-	return true
 }
 
 func (o *outbox) isStored(key string) bool {
@@ -177,48 +248,7 @@ func (o *outbox) isStored(key string) bool {
 	return isStored
 }
 
-func (o *outbox) serveChannel(ctx context.Context, channelName string, queue *eventQueue) {
-	for {
-		event, found := o.takeEvent(channelName)
-		if !found || o.deliverEvent(ctx, event, queue) != nil || !o.finishEvents(ctx, event.entry.Key) {
-			return
-		}
-	}
-}
-
-// deliverEvent returns nil once the event is delivered, expired, superseded, or deleted by another controller.
-func (o *outbox) deliverEvent(ctx context.Context, event pendingEvent, queue *eventQueue) error {
-	for attemptIndex, delay := uint64(0), minRetryDelay; ; attemptIndex, delay = attemptIndex+1, min(2*delay, maxRetryDelay) {
-		if err := o.requestSlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		isFinished := o.attemptDelivery(ctx, event, attemptIndex)
-		o.requestSlots.Release(1)
-		if isFinished || o.waitUntilSuperseded(ctx, event, queue, addJitter(delay)) {
-			return nil
-		}
-	}
-}
-
-// waitUntilSuperseded returns false after timeout, or when ctx ends.
-func (o *outbox) waitUntilSuperseded(ctx context.Context, event pendingEvent, queue *eventQueue, timeout time.Duration) bool {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	for {
-		keys, isSuperseded := o.takeSuperseded(event, queue)
-		if o.finishEvents(ctx, keys...); isSuperseded {
-			return true
-		}
-		select {
-		case <-queue.added:
-		case <-timer.C:
-			return false
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
+// attemptDelivery reports whether the event is delivered, expired, or deleted by another controller.
 func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent, attemptIndex uint64) (isFinished bool) {
 	if !o.isStored(event.entry.Key) {
 		return true

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -216,3 +217,31 @@ func TestMaxAgeContinuesAcrossControllers(t *testing.T) {
 }
 
 func getTestSettings() Settings { return Settings{URL: testURL, MaxAge: time.Hour} }
+
+func TestOutageWithManyChannelsHasBoundedGoroutinesAndRequests(t *testing.T) {
+	const channelCount, duration = 3000, 10 * time.Second
+	statusByID := map[string]int{}
+	for index := range channelCount {
+		statusByID[fmt.Sprint("event-", index)] = http.StatusServiceUnavailable
+	}
+	runWithFixture(t, statusByID, func(t *testing.T, f *fixture) {
+		for index := range channelCount {
+			f.commitEvents(fmt.Sprint("channel-", index), fmt.Sprint("event-", index))
+		}
+		goroutineCount := runtime.NumGoroutine()
+		f.setController(1)
+		f.requireAfter(duration, channelCount)
+		require.Less(t, runtime.NumGoroutine()-goroutineCount, 2*maxConcurrentRequests)
+		f.mutex.Lock()
+		attemptCount := len(f.attemptIDs)
+		f.mutex.Unlock()
+		require.LessOrEqual(t, attemptCount, maxConcurrentRequests*int(1+duration/failurePause))
+		f.commitEvents("other", "new")
+		f.requireAfter(2*failurePause, channelCount, "new")
+		f.acceptAll()
+		time.Sleep(maxRetryDelay)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		require.Len(t, f.accepted, channelCount+1)
+	})
+}

@@ -9,18 +9,19 @@ import (
 
 // WriteJSON sends an uncacheable JSON response.
 func WriteJSON(w http.ResponseWriter, status int, body any) {
-	writeJSONHeader(w, status)
+	WriteJSONHeader(w, status)
 	_ = json.NewEncoder(w).Encode(body) // A failure means that the client has disconnected.
 }
 
 // WriteEncodedJSON is WriteJSON for a result of json.Marshal.
 func WriteEncodedJSON(w http.ResponseWriter, status int, content []byte) {
-	writeJSONHeader(w, status)
+	WriteJSONHeader(w, status)
 	_, _ = w.Write(content) // A failure means that the client has disconnected.
 	_, _ = w.Write([]byte{'\n'})
 }
 
-func writeJSONHeader(w http.ResponseWriter, status int) {
+// WriteJSONHeader starts a response whose body the caller encodes.
+func WriteJSONHeader(w http.ResponseWriter, status int) {
 	header := w.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")

@@ -56,7 +56,9 @@ type Policy struct {
 	random        *rand.Rand
 	workersByID   map[WorkerID]*worker
 	workersByPool map[string]workerList
-	detached      detachedWorkers
+	// workersByApprover keeps a mass loss of workers from visiting all others for each.
+	workersByApprover map[string][]*worker
+	detached          detachedWorkers
 
 	tokens       float64 // Checks that may start now.
 	refilledAt   time.Duration
@@ -68,7 +70,7 @@ type Policy struct {
 // New returns a policy without workers. Workers must not be able to predict random.
 func New(random *rand.Rand) *Policy {
 	return &Policy{
-		random: random, workersByID: make(map[WorkerID]*worker), workersByPool: make(map[string]workerList),
+		random: random, workersByID: make(map[WorkerID]*worker), workersByPool: make(map[string]workerList), workersByApprover: make(map[string][]*worker),
 		detached: detachedWorkers{dueTimes: make(map[string]time.Duration)}, tokens: minBurst,
 	}
 }
@@ -94,10 +96,21 @@ func (p *Policy) RemoveWorker(id WorkerID) {
 	if p.workersByPool[pool] = slices.Delete(workers, last, last+1); last == 0 {
 		delete(p.workersByPool, pool)
 	}
-	for other := range p.iterateWorkers {
-		if other.approver == w.name {
-			other.approver, other.dueAt = "", 0
-		}
+	p.setApprover(w, "")
+	for _, other := range p.workersByApprover[w.name] {
+		other.approver, other.dueAt = "", 0
+	}
+	delete(p.workersByApprover, w.name)
+}
+
+func (p *Policy) setApprover(w *worker, approver string) {
+	if remaining := slices.DeleteFunc(p.workersByApprover[w.approver], func(other *worker) bool { return other == w }); len(remaining) > 0 {
+		p.workersByApprover[w.approver] = remaining
+	} else {
+		delete(p.workersByApprover, w.approver)
+	}
+	if w.approver = approver; approver != "" {
+		p.workersByApprover[approver] = append(p.workersByApprover[approver], w)
 	}
 }
 
@@ -134,10 +147,8 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 	if w.approver != "" {
 		check.lastPool = getPool(w.approver) // So no pool alone keeps a wrong worker, whether its own or another's.
 	}
-	for other := range p.iterateWorkers {
-		if other.approver == w.name {
-			check.approvedNames = append(check.approvedNames, other.name)
-		}
+	for _, other := range p.workersByApprover[w.name] {
+		check.approvedNames = append(check.approvedNames, other.name)
 	}
 	return check
 }
@@ -195,7 +206,8 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 		if p.hasApprovedMeanwhile(w, check) { // The next check excludes that verifier.
 			break
 		}
-		w.isVerified, w.approver, w.retryDelay, w.dueAt = true, check.approver, 0, check.startedAt+p.drawInterval(now)
+		p.setApprover(w, check.approver)
+		w.isVerified, w.retryDelay, w.dueAt = true, 0, check.startedAt+p.drawInterval(now)
 	case OutcomeDisputed:
 		w.isVerified = false
 		w.disputes.addCheck(check)
@@ -207,8 +219,8 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 
 // hasApprovedMeanwhile reports whether the suspect has approved its own approver since its check began.
 func (p *Policy) hasApprovedMeanwhile(suspect *worker, check *Check) bool {
-	for other := range p.iterateWorkers {
-		if other.name == check.approver && other.approver == suspect.name && !slices.Contains(check.approvedNames, other.name) {
+	for _, other := range p.workersByApprover[suspect.name] {
+		if other.name == check.approver && !slices.Contains(check.approvedNames, other.name) {
 			return true
 		}
 	}

@@ -2,7 +2,9 @@ package verification
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,5 +172,31 @@ func TestInconclusiveCheckIsRepeatedWithBackoff(t *testing.T) {
 		require.Equal(t, OutcomeInconclusive, p.FinishCheck(p.now, check))
 		p.now += delay
 		require.Nil(t, p.StartCheck(p.now-1, 1))
+	}
+}
+
+func TestApproversAreIndexedAndForgotten(t *testing.T) {
+	const workerCount = 40
+	p := newPool(workerCount)
+	p.runFor(3 * Interval)
+	require.NotEmpty(t, p.workersByApprover)
+	for id := range WorkerID(workerCount) {
+		approvedCount := 0
+		for _, w := range p.workersByID {
+			require.Equal(t, w.approver != "", slices.Contains(p.workersByApprover[w.approver], w))
+			approvedCount += min(1, len(w.approver))
+		}
+		require.Len(t, slices.Concat(slices.Collect(maps.Values(p.workersByApprover))...), approvedCount)
+		p.RemoveWorker(id + 1)
+	}
+	require.Empty(t, p.workersByApprover)
+}
+
+func BenchmarkLossOf8000Of17000Workers(b *testing.B) {
+	for b.Loop() {
+		p := newPool(17_000)
+		for id := range WorkerID(8000) {
+			p.RemoveWorker(id + 1)
+		}
 	}
 }
