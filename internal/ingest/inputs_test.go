@@ -21,6 +21,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -211,6 +212,16 @@ func TestLostPacketsDoNotEndAStream(t *testing.T) {
 		client.end()
 		require.GreaterOrEqual(t, len(server.waitForDisconnect(t, cleanEnd).saved), 4)
 	}
+}
+
+// Chromium treats an error of its decoder as fatal. See journal/bugs/lost-packets-stop-browsers.md.
+func TestSourceDecodesStrictlyAfterLostPackets(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "(?i)error while decoding", func(t *testing.T) {
+		input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=320x180:d=1 -c:v libx264 -threads 1 -crf 10 -f mpegts -")
+		server := publishOver(t, "mpegts", slices.Delete(input, 20*mpegts.PacketSize, 27*mpegts.PacketSize))["mpegts"]
+		require.NotEmpty(t, mpegtstest.DecodePictures(t, slices.Concat(server.getSegments()...), "-err_detect explode -i -"))
+	})
 }
 
 func TestRTMPTimestampsWrap(t *testing.T) {

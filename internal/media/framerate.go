@@ -17,10 +17,35 @@ const (
 
 var standardFrameRates = []float64{10, 12, 15, 20, 23.976, 24, 25, 29.97, 30, 48, 50, 59.94, 60, 90, 100, 119.88, 120, 144, 240}
 
-// EstimateFrameRate returns the nominal frame rate, at most MaxFrameRate, or 0 if the frames span too little time.
+// EstimateFrameRate is EstimateDecodeRate, unless only the PTS are evenly spaced, as in parts whose DTS were lowered.
+func EstimateFrameRate(frames []Sample) float64 {
+	if isEvenlySpaced(frames) {
+		return EstimateDecodeRate(frames)
+	}
+	presented := make([]Sample, len(frames))
+	for index, frame := range frames {
+		presented[index] = Sample{PTS: frame.PTS, DTS: frame.PTS}
+	}
+	if slices.SortFunc(presented, ComparePTS); isEvenlySpaced(presented) && presented[1].DTS-presented[0].DTS >= TicksPerSecond/MaxFrameRate {
+		frames = presented
+	}
+	return EstimateDecodeRate(frames)
+}
+
+// isEvenlySpaced reports whether the DTS steps differ by no more than their rounding to milliseconds.
+func isEvenlySpaced(frames []Sample) bool {
+	shortestStep, longestStep := int64(math.MaxInt32), int64(0)
+	for index := 1; index < len(frames); index++ {
+		step := frames[index].DTS - frames[index-1].DTS
+		shortestStep, longestStep = min(shortestStep, step), max(longestStep, step)
+	}
+	return longestStep-shortestStep <= TicksPerSecond/1000
+}
+
+// EstimateDecodeRate returns the nominal frame rate by the DTS, at most MaxFrameRate, or 0 if the frames span too little time.
 // That is the rate of the usual step, if it is a standard one of which few frames were dropped. Otherwise
 // the timestamps are uneven, and it is the mean rate between pauses.
-func EstimateFrameRate(frames []Sample) float64 {
+func EstimateDecodeRate(frames []Sample) float64 {
 	const minPauseTicks, minKeptShare, maxKeptShare = TicksPerSecond / 4, 0.7, 1.02
 	const maxRunLength = 17 // 16 B-frames and the frame that is presented after them.
 	steps := make([]int64, 0, len(frames))

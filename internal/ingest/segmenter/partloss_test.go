@@ -2,6 +2,7 @@ package segmenter_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -144,4 +145,59 @@ func TestPartsOfSlowVideoHaveTheLeastDurationThatHLSRequires(t *testing.T) {
 			require.GreaterOrEqual(t, part.Duration, media.PartTargetDuration*85/100, "duration of part %d", index)
 		}
 	})
+}
+
+// See journal/bugs/rendition-repeats-a-pts.md.
+func TestPartsHoldWholeRunsOfBFrames(t *testing.T) {
+	for _, rate := range []float64{20, 23.976, 24, 25, 29.97, 30, 50, 60} {
+		t.Run(fmt.Sprint(rate, " fps"), func(t *testing.T) {
+			t.Parallel()
+			// x264 ends a run at each frame of random brightness, so the runs have every length and phase.
+			gopLength := int(math.Round(2 * rate))
+			stream, err := mpegts.Demux(mpegtstest.RunFFmpeg(t, nil, fmt.Sprint("-f lavfi -i testsrc2=s=96x64:r=", rate, ",negate=enable=lt(random(0)\\,0.05) -frames:v ", 2*(600/gopLength)*gopLength,
+				" -c:v libx264 -threads 1 -preset superfast -sc_threshold 0 -bf 3 -b-bias 30 -g ", gopLength, " -f mpegts -")))
+			require.NoError(t, err)
+			video := stream.Video
+			checked := newCheckedSegmenter(t)
+			output := checked.sendVideo(t, video)
+			require.Len(t, output, len(video))
+			for index, frame := range output {
+				require.Equal(t, video[index].PTS-video[0].PTS, frame.PTS-output[0].PTS, "PTS of frame %d", index)
+			}
+			var highestPTS, expectedDTS int64
+			for segmentIndex, segment := range checked.segments {
+				require.InDelta(t, rate, segment.Info.FrameRate, 0.001, "segment %d", segmentIndex)
+				require.InDelta(t, 4, segment.Info.Duration.Seconds(), 0.1, "segment %d", segmentIndex)
+				require.NotEmpty(t, segment.Parts)
+				for index, part := range segment.Parts {
+					stream, err := mpegts.Demux(segment.Data[media.SumParts(segment.Parts[:index]).Size:][:part.Size])
+					require.NoError(t, err)
+					require.Greater(t, slices.MinFunc(stream.Video, media.ComparePTS).PTS, highestPTS, "part %d of segment %d starts inside a run", index, segmentIndex)
+					if expectedDTS > 0 {
+						require.InDelta(t, expectedDTS, stream.Video[0].DTS, 2, "hls.js moves part %d of segment %d", index, segmentIndex)
+					}
+					if expectedDTS = 0; len(stream.Video) > 1 {
+						last := stream.Video[len(stream.Video)-2:]
+						expectedDTS = 2*last[1].DTS - last[0].DTS
+					}
+					highestPTS = slices.MaxFunc(stream.Video, media.ComparePTS).PTS
+					require.LessOrEqual(t, part.Duration, media.PartTargetDuration+time.Microsecond)
+					require.True(t, index == len(segment.Parts)-1 || part.Duration >= media.PartTargetDuration*85/100, "part %d lasts %v", index, part.Duration)
+				}
+			}
+		})
+	}
+}
+
+func TestPartsOfTheLongestGOPsNeedNoDependentSegment(t *testing.T) {
+	for gopLength := 109; gopLength <= 112; gopLength++ {
+		t.Run(fmt.Sprint(gopLength), func(t *testing.T) {
+			t.Parallel()
+			checked := newCheckedSegmenter(t)
+			checked.sendVideo(t, encodeVideo(t, 6*gopLength, fmt.Sprint("-r 25 -bf 3 -g ", gopLength)))
+			for index, segment := range checked.segments {
+				require.False(t, segment.Info.Dependent, "segment %d", index)
+			}
+		})
+	}
 }

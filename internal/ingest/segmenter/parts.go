@@ -151,6 +151,7 @@ func (s *Segmenter) getMaxStep() int64 {
 // cutParts ends the parts that the newest frame completes. Afterward that frame starts before getEndLimit, or the open frames are no part.
 func (s *Segmenter) cutParts() {
 	for open := s.getOpenFrames(); len(open) > 1 && open[0].role != startsSegment; open = s.getOpenFrames() {
+		s.fitRunIntoPart(open)
 		index, role := s.choosePartCut(open)
 		if index == 0 {
 			return
@@ -159,6 +160,7 @@ func (s *Segmenter) cutParts() {
 		if open[index].DTS >= s.parts.endDTS {
 			open[index].DTS, role = s.parts.endDTS, startsSegment
 		}
+		s.spreadLoweredDTS(open[:index+1])
 		open[index].role = role
 		s.cutBefore(index)
 	}

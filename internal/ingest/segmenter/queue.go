@@ -32,6 +32,7 @@ type queuedFrame struct {
 	// It gets no discontinuity, because its job would then get no preroll.
 	keepsReferences bool
 	role            partRole
+	loweredTicks    int64 // By how much partruns.go has lowered its DTS.
 }
 
 func findHighestPTS(frames []queuedFrame) int64 { return slices.MaxFunc(frames, comparePTS).PTS }

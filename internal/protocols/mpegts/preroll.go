@@ -94,7 +94,7 @@ func JoinPreroll(preroll [][]byte, segment []byte, needsIDR bool) ([]byte, error
 		frames, stream.Video = slices.Concat(prefix, joined[:len(frames)]), joined[len(frames):]
 	}
 
-	frameRate := cmp.Or(media.EstimateFrameRate(stream.Video), media.DefaultFrameRate)
+	frameRate := cmp.Or(media.EstimateDecodeRate(stream.Video), media.DefaultFrameRate)
 	frameTicks := int64(media.TicksPerSecond / frameRate)
 	// The preroll's keyframe and the segment's first frame each last minTicks. After a frame that lasts less
 	// than half of the usual step, Chromium starts a new coded frame group and drops audio or video.
