@@ -95,7 +95,7 @@ func newRestoreCommand() *cobra.Command {
 		if hasFile = len(arguments) > 0; !hasFile && !*replacesOriginal {
 			return result, errors.New("FILE is missing")
 		} else if !hasFile {
-			return result, client.ConfirmReplacement(ctx)
+			return client.ConfirmReplacement(ctx)
 		}
 		var backup []byte
 		if arguments[0] == "-" {

@@ -6,10 +6,8 @@
 
 **Cause.** Settings were matched by name, and recordings by the key's hash.
 
-**Fix.** A channel has an origin, its first ID, which backups carry and restores keep. Recordings follow it. Another channel of the name is overwritten only with `--revive`, and never if it replaced a deleted one. For an earlier backup, the key's hash and a signed channel's IDs stand in; a public channel whose name was reused over a day after its deletion is then not recognized.
+**Fix.** A channel has an origin, its first ID, which backups carry and restores keep. Recordings follow it. Another channel of the name is overwritten only with `--revive`, and never if it replaced a deleted one. For an earlier backup, the key's hash and a signed channel's IDs stand in; a public channel whose name was reused over a day after its deletion then looks like one with a rotated key, so from such a backup that is over a day old, both need `--revive`.
 
 **Cost.** 17 bytes and the name for each channel in a backup. Such an overwrite gets 409.
 
-**Test.** `TestRestoreKnowsAChannelByItsOrigin`.
-
-`TestBackupWithoutOriginsOpensNoLaterChannelOfTheName` is an expected failure.
+**Test.** `TestRestoreKnowsAChannelByItsOrigin`, `TestBackupWithoutOriginsOpensNoLaterChannelOfTheName`.

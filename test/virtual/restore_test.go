@@ -100,13 +100,62 @@ func TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook(t *testing.T) {
 		a.requireSources(recorded, saved)
 		require.True(t, hasProblem(a.Cluster, "Restored recordings are kept"))
 
-		require.NoError(t, a.Admin.ConfirmReplacement(t.Context()))
+		_, err = a.Admin.ConfirmReplacement(t.Context())
+		require.NoError(t, err)
 		time.Sleep(70 * time.Second)
 		a.requireSources(recorded, saved)
 		require.False(t, hasProblem(a.Cluster, "Restored recordings are kept"))
 		skipTime(a.Cluster, 25*time.Hour)
 		require.Empty(t, s3.ListKeys(recorded.ID))
 	})
+}
+
+func TestReplacementGetsTheWithheldWebhookURL(t *testing.T) {
+	t.Parallel()
+	const originalURL, ownURL = "http://site.invalid/events", "http://site.invalid/own"
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secretFile, []byte("secret-of-another-cluster-0123456789"), 0o600))
+	var backup []byte
+	Test(t, Options{Configure: func(c *config.Config) { c.Secrets.WebhookSecretFile = secretFile }}, func(t *testing.T, c *Cluster) {
+		_, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{})
+		require.NoError(t, err)
+		updateSettings(c, registry.Settings{"webhook.url": originalURL})
+		backup = createBackup(c)
+	})
+	for _, test := range []struct {
+		webhookSecretFile, ownURL, expectedURL, expectedWarning string
+		repeatsBackup                                           bool
+	}{
+		{webhookSecretFile: secretFile, expectedURL: originalURL},
+		{webhookSecretFile: secretFile, expectedURL: originalURL, repeatsBackup: true},
+		{webhookSecretFile: secretFile, ownURL: ownURL, expectedURL: ownURL, expectedWarning: "this cluster has another"},
+		{expectedWarning: "webhook_secret_file"},
+	} {
+		Test(t, Options{Configure: func(c *config.Config) {
+			c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, test.webhookSecretFile
+		}}, func(t *testing.T, c *Cluster) {
+			readURL := func() any {
+				settings, err := c.Admin.GetSettings(t.Context())
+				require.NoError(t, err)
+				return settings["webhook"].(map[string]any)["url"]
+			}
+			_, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
+			require.NoError(t, err)
+			require.Empty(t, readURL())
+			if test.ownURL != "" {
+				updateSettings(c, registry.Settings{"webhook.url": test.ownURL})
+			}
+			var result admin.RestoreResult
+			if test.repeatsBackup {
+				result, err = c.Admin.RestoreBackup(t.Context(), backup, registry.RestoreOptions{OnConflict: registry.ConflictFail, ReplacesOriginal: true})
+			} else {
+				result, err = c.Admin.ConfirmReplacement(t.Context())
+			}
+			require.NoError(t, err)
+			require.Equal(t, test.expectedURL, readURL())
+			require.Contains(t, strings.Join(result.Warnings, " "), test.expectedWarning)
+		})
+	}
 }
 
 // Such a copy sends the same requests as the emptied original, whose webhooks must resume.

@@ -89,27 +89,28 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 type mirror struct {
 	getTime func() time.Time
 
-	channels     table[channelRecord]
-	channelsByID sync.Map // Without tombstones.
-	index        *channelIndex
-	liveStates   sync.Map             // The channel.LiveState of each live channel, by its ID. It has a watch of its own, so mutex does not cover it.
-	marks        table[channelMarks]  // By channel name.
-	policies     table[policyHistory] // By channel name.
-	viewerPages  table[viewerPage]
-	keyOwners    table[string] // Channel name by stream key hash.
-	receipts     table[string] // ID of the last commit by server name.
-	tokens       table[token]  // By hash.
-	adminTokens  table[token]  // A subset of tokens, of which most may be read tokens.
-	tokensByID   table[token]
-	staleTokens  table[struct{}]   // By hash; see SeedTrust.
-	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
-	seeding      table[seedState]  // Only operatorSeedName.
-	settings     collection[Settings]
-	signingKeys  table[signingKeyRecord]
-	ladders      collection[Ladder]
-	pools        table[poolRecord]
-	drains       table[Drains]
-	logger       *slog.Logger
+	channels         table[channelRecord]
+	channelsByID     sync.Map // Without tombstones.
+	index            *channelIndex
+	liveStates       sync.Map             // The channel.LiveState of each live channel, by its ID. It has a watch of its own, so mutex does not cover it.
+	marks            table[channelMarks]  // By channel name.
+	policies         table[policyHistory] // By channel name.
+	viewerPages      table[viewerPage]
+	keyOwners        table[string] // Channel name by stream key hash.
+	receipts         table[string] // ID of the last commit by server name.
+	tokens           table[token]  // By hash.
+	adminTokens      table[token]  // A subset of tokens, of which most may be read tokens.
+	tokensByID       table[token]
+	staleTokens      table[struct{}]   // By hash; see SeedTrust.
+	revocations      table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
+	seeding          table[seedState]  // Only operatorSeedName.
+	settings         collection[Settings]
+	withheldSettings table[string] // By key.
+	signingKeys      table[signingKeyRecord]
+	ladders          collection[Ladder]
+	pools            table[poolRecord]
+	drains           table[Drains]
+	logger           *slog.Logger
 
 	mutex         sync.RWMutex
 	revisions     map[string]int64 // By key; nil until the first snapshot.
@@ -131,6 +132,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", m.indexToken
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
 	m.settings.prefix, m.settings.kind = settingsPrefix+"overrides/", "settings"
+	m.withheldSettings.prefix = settingsPrefix + "withheld/"
 	m.ladders.prefix, m.ladders.kind = settingsPrefix+"ladders/", "ladder"
 	m.signingKeys.prefix, m.signingKeys.complete = settingsPrefix+"signing-keys/", decodeSigningKey
 	m.signingKeys.onChange = func(_, current *signingKeyRecord) {
@@ -210,6 +212,7 @@ func (m *mirror) apply(change kv.Change) {
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
 	m.settings.apply(change, m.logger)
+	m.withheldSettings.apply(change, m.logger)
 	m.signingKeys.apply(change, m.logger)
 	m.staleTokens.apply(change, m.logger)
 	m.revocations.apply(change, m.logger)

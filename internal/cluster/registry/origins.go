@@ -54,7 +54,7 @@ func (s *restoration) describeOtherChannel(saved ChannelSettings, existing *chan
 	switch {
 	case hasOtherOrigin && existing.marks.IsRecreated:
 		return "channel " + saved.Name + " was deleted and created again; to revive the backup's, delete the present one first"
-	case !s.RevivesDeleted && (hasOtherOrigin || existing.marks.IsRecreated):
+	case !s.RevivesDeleted && (hasOtherOrigin || existing.marks.IsRecreated || s.mayLackTombstones): // A name is free a day after its deletion.
 		return "channel " + saved.Name + " may be another channel than the backup's, and needs skip_deleted=false (--revive)"
 	}
 	return ""

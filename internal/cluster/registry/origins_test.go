@@ -9,7 +9,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestRestoreKnowsAChannelByItsOrigin(t *testing.T) {
@@ -49,19 +48,17 @@ func TestRestoreKnowsAChannelByItsOrigin(t *testing.T) {
 // Without origins or a tombstone, the name's next owner looks like the same channel after a rotation of its key.
 func TestBackupWithoutOriginsOpensNoLaterChannelOfTheName(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the deleted channel's key opens its successor", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			a := startServer(t, kvtest.NewStore())
-			oldKey := a.putChannel(t, "news", ChannelUpdate{}).StreamKey
-			backup := a.createBackup(t)
-			backup.ChannelOrigins = nil
-			require.NoError(t, getError(a.DeleteChannel(t.Context(), "news", anyPresent)))
-			time.Sleep(tombstoneLifetime + time.Minute)
-			a.deleteExpiredTombstones(t.Context())
-			a.putChannel(t, "news", ChannelUpdate{Precondition: Precondition{RequiresAbsence: true}})
-			_, _ = a.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictOverwrite}) // It may refuse or skip the channel.
-			require.ErrorIs(t, getError(a.FindChannelByKey(t.Context(), oldKey)), channel.ErrInvalidKey, "the deleted channel's key opens its successor")
-		})
+	synctest.Test(t, func(t *testing.T) {
+		a := startServer(t, kvtest.NewStore())
+		oldKey := a.putChannel(t, "news", ChannelUpdate{}).StreamKey
+		backup := a.createBackup(t)
+		backup.ChannelOrigins = nil
+		require.NoError(t, getError(a.DeleteChannel(t.Context(), "news", anyPresent)))
+		time.Sleep(tombstoneLifetime + time.Minute)
+		a.deleteExpiredTombstones(t.Context())
+		a.putChannel(t, "news", ChannelUpdate{Precondition: Precondition{RequiresAbsence: true}})
+		require.ErrorContains(t, getError(a.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictOverwrite})), "--revive")
+		require.ErrorIs(t, getError(a.FindChannelByKey(t.Context(), oldKey)), channel.ErrInvalidKey, "the deleted channel's key opens its successor")
 	})
 }
 

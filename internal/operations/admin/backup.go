@@ -139,19 +139,29 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 		delete(backup.Settings, decodeCostKey) // Release 0.4 stored any number, and servers now ignore this one.
 		result.warnIf(true, "The setting %s was not restored: it is %v, expected 0 to %d.", decodeCostKey, cost, synthetic.MaxDecodeCost)
 	}
+	var withheldURL string
 	if h.registry.HasOtherSecrets(ctx, backup.Backup) {
 		result.warnIf(len(backup.Channels) > 0, "The backup is from a cluster with other secrets. Unless cluster.secret is the same, every SRT passphrase has changed. "+
 			"To keep them, stop all servers and start them with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
-		if backup.Settings[webhookURLKey] != "" && !options.ReplacesOriginal {
-			delete(backup.Settings, webhookURLKey)
-			result.warnIf(true, "The setting %s was not restored, so that a rehearsal sends no event to the original's receiver. "+
-				"If this cluster replaces the original, set it with 'sparecast settings set'.", webhookURLKey)
+		if !options.ReplacesOriginal {
+			withheldURL = backup.Settings[webhookURLKey]
 		}
+	}
+	if options.ReplacesOriginal {
+		if withheldURL, err = h.registry.ReadWithheldSetting(ctx, webhookURLKey); err != nil {
+			return 0, nil, err
+		}
+	}
+	if backup.Settings[webhookURLKey] == withheldURL {
+		delete(backup.Settings, webhookURLKey)
 	}
 	if result.RestoreResult, err = h.registry.Restore(ctx, backup.Backup, options); errors.Is(err, registry.ErrPreconditionRequired) {
 		return 0, versionedBody{version: h.registry.GetVersion()}, err
 	} else if err != nil {
 		return 0, nil, err
+	}
+	if err := h.restoreWithheldURL(ctx, withheldURL, options, &result); err != nil {
+		return 0, nil, fmt.Errorf("the channels are restored, but not %s; a repeated restore continues: %w", webhookURLKey, err)
 	}
 	ladderNames := h.registry.ListOversizedLadders(backup.Backup)
 	result.warnIf(len(ladderNames) > 0, "The lowest rendition of the ladders %q is larger than the default ladder's, and is never shed. 'sparecast ladder put' can reduce it.", ladderNames)
@@ -169,6 +179,24 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped,
 		"replaces_original", options.ReplacesOriginal, "warnings", result.Warnings)
 	return http.StatusOK, result, nil
+}
+
+// restoreWithheldURL keeps the original's webhook.url from applying until this cluster replaces that.
+func (h *Handler) restoreWithheldURL(ctx context.Context, url string, options registry.RestoreOptions, result *RestoreResult) error {
+	if url == "" {
+		return nil
+	} else if !options.ReplacesOriginal {
+		result.warnIf(true, "The setting %s was not restored, so that a rehearsal sends no event to the original's receiver. "+
+			"If this cluster replaces the original, 'sparecast restore --replace-original' sets it.", webhookURLKey)
+		return h.registry.WithholdSetting(ctx, webhookURLKey, url)
+	}
+	isApplied, err := h.registry.ApplyWithheldSetting(ctx, webhookURLKey)
+	if errors.Is(err, registry.ErrInvalidArgument) {
+		result.warnIf(true, "The original's %s was not set: %v. Correct that, and repeat 'sparecast restore --replace-original'.", webhookURLKey, err)
+		return nil
+	}
+	result.warnIf(err == nil && !isApplied, "The original's %s was not set, because this cluster has another.", webhookURLKey)
+	return err
 }
 
 // restoreRecordings skips those of a channel that is not known to be the backup's. It may be another broadcaster's, and public.

@@ -157,11 +157,10 @@ func (c *Client) RestoreBackup(ctx context.Context, backup []byte, options regis
 	return total, nil
 }
 
-// ConfirmReplacement lets a restored cluster purge the recordings that it has inherited.
-func (c *Client) ConfirmReplacement(ctx context.Context) error {
+// ConfirmReplacement lets a restored cluster purge the recordings that it has inherited, and gives it the original's webhook.url.
+func (c *Client) ConfirmReplacement(ctx context.Context) (RestoreResult, error) {
 	empty := fmt.Appendf(nil, `{"version": %d}`, registry.BackupVersion)
-	_, err := c.RestoreBackup(ctx, empty, registry.RestoreOptions{OnConflict: registry.ConflictFail, ReplacesOriginal: true})
-	return err
+	return c.RestoreBackup(ctx, empty, registry.RestoreOptions{OnConflict: registry.ConflictFail, ReplacesOriginal: true})
 }
 
 // ListOrphans returns the directories of the archive that belong to no recording, clip or evidence of the cluster.
