@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -140,8 +141,16 @@ func (s *session) explainClosure() error { return cmp.Or(s.checkStreamKey(), err
 // reportClose gives the next publisher its turn without a timeout. It follows abort.
 func (s *session) reportClose() {
 	if s.isCommitted {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.saveContext), checkInterval)
-		defer cancel()
-		_, _ = s.service.sendReport(ctx, s.newReport(false))
+		s.service.deliverClose(s.newReport(false), time.Now().Add(timeline.StandbyTimeout))
+	}
+}
+
+// deliverClose makes one attempt, and repeats it in the background until deadline. Every new owner would
+// otherwise give the stored session its precedence again.
+func (s *Service) deliverClose(report timeline.Report, deadline time.Time) {
+	ctx, cancel := context.WithTimeout(context.Background(), checkInterval)
+	defer cancel()
+	if _, err := s.sendReport(ctx, report); err != nil && time.Now().Before(deadline) {
+		time.AfterFunc(timing.Failure, func() { s.deliverClose(report, deadline) })
 	}
 }

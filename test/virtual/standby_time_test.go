@@ -62,3 +62,28 @@ func TestDrainHandsAChannelToItsStandbyAtOnce(t *testing.T) {
 		require.Empty(t, localPrimary.answer, "its only standby is on the drained server")
 	})
 }
+
+// In one of the cases the failing server owns the channel, so its successor knows the standbys only from the log.
+func TestStandbyThatAPartitionHasDisconnectedDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	for index := range 3 {
+		t.Run(fmt.Sprint("server ", index), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey, failing, cutOff, other := createChannel(c, "news"), c.Servers[index], c.Servers[(index+1)%3], c.Servers[(index+2)%3]
+				primaryEncoder.startEncoder(c, failing, "news", streamKey, time.Hour)
+				time.Sleep(time.Second)
+				disconnected := backupEncoder.startEncoder(c, cutOff, "news", streamKey, time.Hour)
+				time.Sleep(6 * time.Second)
+				heal := PeerPartition.Inject(c, cutOff)
+				time.Sleep(9 * time.Second)
+				require.NotEmpty(t, disconnected.answer)
+				backupEncoder.startEncoder(c, other, "news", streamKey, time.Hour)
+				heal()
+				time.Sleep(12 * time.Second)
+				defer Crash.Inject(c, failing)()
+				require.Less(t, measureHandover(c, other), 2500*time.Millisecond)
+			})
+		})
+	}
+}

@@ -32,8 +32,8 @@ const (
 	unreachableTimeout = 2 * timing.Failover
 	// maxUploadExtension bounds the time after segmentTimeout for which unsaved numbered segments keep the turn.
 	maxUploadExtension = timing.Session
-	// standbyTimeout without a Report closes a standby. It outlasts the retries of its first segment.
-	standbyTimeout = 3 * timing.Session
+	// StandbyTimeout without a Report closes a standby. It outlasts the retries of its first segment.
+	StandbyTimeout = 3 * timing.Session
 	// MaxTakeoverDelay bounds the time from a takeover's first claim to VerdictPublish.
 	MaxTakeoverDelay = silenceTimeout
 )
@@ -172,7 +172,7 @@ func (c *Channel) getExpiry(standby *session) time.Duration {
 	case standby.activity == ActivityClosed:
 		return 0
 	case standby.Epoch >= c.broadcast.epoch:
-		return standby.reportedAt + standbyTimeout
+		return standby.reportedAt + StandbyTimeout
 	case standby.activity >= ActivityBacklog:
 		return standby.reportedAt + silenceTimeout
 	}
