@@ -141,7 +141,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 // readTransportStream returns nil at the end of reader, even inside a packet: the publisher meant to
 // stop, and every complete frame has been passed on.
 func readTransportStream(reader io.Reader, writer media.SampleWriter) error {
-	demuxer := mpegts.NewDemuxer(writer)
+	demuxer := mpegts.NewLiveDemuxer(writer)
 	if _, err := io.CopyBuffer(demuxer, bodyReader{reader}, make([]byte, streamBufferSize)); err != nil {
 		if failure, isReadError := errors.AsType[*bodyReadError](err); isReadError {
 			_ = demuxer.FlushCompleteFrames() // The failed read is the cause to report.

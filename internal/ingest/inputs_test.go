@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -216,6 +217,44 @@ func TestLostPacketsDoNotEndAStream(t *testing.T) {
 
 // Chromium treats an error of its decoder as fatal. See journal/bugs/lost-packets-stop-browsers.md.
 func TestSourceDecodesStrictlyAfterLostPackets(t *testing.T) {
+	for _, options := range []string{"-bf 3", "-bf 0", "-x264-params open-gop=1"} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=160x96:d=14 -f lavfi -i sine=d=14 -c:v libx264 -preset veryfast -threads 1 -crf 12 -g 60 -sc_threshold 0 "+options+" -c:a aac -aac_coder fast -f mpegts -")
+			var lossy []byte
+			keyframeCount, lostCount := 0, 0
+			for index, packet := range slices.Collect(slices.Chunk(input, mpegts.PacketSize)) {
+				// The third keyframe is damaged, and several other frames.
+				if lostCount == 0 && keyframeCount > 0 && index%401 == 0 && index < len(input)/mpegts.PacketSize*2/3 {
+					lostCount = 7
+				}
+				if lostCount > 0 {
+					lostCount--
+					continue
+				}
+				if lossy = append(lossy, packet...); bytes.Contains(packet, []byte("\x00\x00\x01\x67")) {
+					if keyframeCount++; keyframeCount == 3 {
+						lostCount = 7
+					}
+				}
+			}
+			expected, frameCount := mpegtstest.DecodePictures(t, input, "-i -"), len(mpegtstest.ReadFrames(t, lossy).Video)
+			for protocol, server := range publishOver(t, "mpegts http", lossy) {
+				actual := mpegtstest.DecodePictures(t, slices.Concat(server.getSegments()...), "-err_detect explode -i -")
+				require.GreaterOrEqual(t, len(actual), frameCount, protocol)
+				for distance := 1; distance <= 60; distance++ {
+					require.Equal(t, expected[len(expected)-distance].Hash, actual[len(actual)-distance].Hash, protocol)
+				}
+				if protocol == "mpegts" {
+					requireOrderedRenditions(t, server)
+				}
+			}
+		})
+	}
+}
+
+// No earlier picture can replace it.
+func TestSourceDecodesStrictlyAfterALossInItsFirstKeyframe(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "(?i)error while decoding", func(t *testing.T) {
 		input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=320x180:d=1 -c:v libx264 -threads 1 -crf 10 -f mpegts -")

@@ -66,7 +66,7 @@ func newStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 			return nil
 		},
 	})
-	source.demuxer = mpegts.NewDemuxer(source.segmenter)
+	source.demuxer = mpegts.NewLiveDemuxer(source.segmenter)
 	return source, err
 }
 
@@ -107,6 +107,6 @@ func (s *StreamSource) readMore() error {
 	if s.rewind == nil {
 		return io.EOF
 	}
-	s.demuxer = mpegts.NewDemuxer(s.segmenter)
+	s.demuxer = mpegts.NewLiveDemuxer(s.segmenter)
 	return s.rewind()
 }

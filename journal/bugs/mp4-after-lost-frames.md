@@ -3,7 +3,7 @@
 - **Found by** playing the ingest tests' inputs as MP4 files in Chromium, by a model.
 - **Symptom.** With 7 of each 150 transport packets lost before ingest, Chromium ended with `PIPELINE_ERROR_DECODE`. FFmpeg concealed the damage. After a seek into the time of lost frames, Chromium showed gray until it played.
 - **Cause.** The file had the source's damaged slices, and frames whose references were missing. Chromium treats both as fatal. The gray picture was the [generated IDR picture](mp4-shows-pictures-before-recovery.md).
-- **Fix.** Only the continuity counters show the damage, and stored segments have new ones. So ingest marks a damaged frame with an SEI message, and removes the remains of a frame whose start was lost. A numbered segment with either is repaired.
+- **Fix.** Only the continuity counters show the damage, and stored segments have new ones. So ingest marks a damaged frame with an SEI message, unless it [replaces it](lost-packets-stop-browsers.md), and removes the remains of a frame whose start was lost. A numbered segment with either is repaired.
   A file omits the marked frames. After each missing reference frame, it has a P picture that copies the last intact one and resets the decoder (`memory_management_control_operation` 5). Further copies give the later frames the references that they name, as at a file's start. Each lasts one tick.
 
 | Option | Result |

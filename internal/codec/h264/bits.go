@@ -8,6 +8,7 @@ type bitReader struct {
 	bitCount   int // Unread bits of current.
 	zeroCount  int // Consecutive zero bytes before data.
 	hasOverrun bool
+	byteCount  int // The bytes that were loaded, without emulation prevention.
 }
 
 func (r *bitReader) readBits(count int) (value int) {
@@ -29,11 +30,14 @@ func (r *bitReader) loadByte() {
 		r.hasOverrun = true
 		return
 	}
-	r.current, r.data = r.data[0], r.data[1:]
+	r.current, r.data, r.byteCount = r.data[0], r.data[1:], r.byteCount+1
 	if r.zeroCount++; r.current != 0 {
 		r.zeroCount = 0
 	}
 }
+
+// getPosition returns the number of bits that were read.
+func (r *bitReader) getPosition() int { return 8*r.byteCount - r.bitCount }
 
 // readGolomb reads an unsigned Exp-Golomb code.
 func (r *bitReader) readGolomb() int {

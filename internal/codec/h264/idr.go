@@ -70,7 +70,7 @@ func buildPrefix(frames []media.Sample, point *resumePoint) (prefix []media.Samp
 		}
 		var slice []byte
 		if index == 0 && point != nil {
-			slice = buildSkipSlice(sps, ppsID, point.next, point.distance)
+			slice = buildSkipSlice(sps, ppsID, point.next, point.distance, []int{resetOperation})
 		} else {
 			slice = buildGraySlice(index, ppsID, sps, slices.Contains(held, index-1-count))
 		}

@@ -17,6 +17,17 @@ type referenceUse struct {
 	isReset     bool  // It removes all frames, and frame_num restarts.
 	named       []int // By ref_pic_list_modification.
 	removed     []int
+	sliceLayout
+}
+
+// sliceLayout holds what a change of a slice's references needs. Positions are in bits, after the NAL unit's header.
+type sliceLayout struct {
+	// isEditable is set for a frame's valid header that uses only short-term frames, and resets none.
+	isEditable, isCABAC bool
+	listLengths         []int // Of the lists that the slice has.
+	firstListCount      int   // The entries of named that belong to the first list.
+
+	listsStart, listsEnd, markingStart, markingEnd, headerEnd int
 }
 
 // inferReferences returns the numbers of the reference frames that a decoder may have held before frames, in
@@ -83,6 +94,7 @@ func listReferenceUses(frames []media.Sample) (uses []referenceUse, maxCount int
 // slicePPS holds the fields of a PPS (7.3.2.2) on which the layout of a slice header depends.
 type slicePPS struct {
 	hasBottomOrder, hasRedundantCount bool
+	isCABAC, hasDeblockingControl     bool
 	listLengths                       [2]int
 	hasWeights                        [2]bool // For P and B slices.
 }
@@ -90,16 +102,16 @@ type slicePPS struct {
 func parseSlicePPS(unit []byte) (pps slicePPS, isSupported bool) {
 	reader := bitReader{data: unit[1:]}
 	reader.skipGolomb(2) // IDs.
-	pps.hasBottomOrder = reader.readBits(2)&1 == 1
+	pps.isCABAC, pps.hasBottomOrder = reader.readBits(1) == 1, reader.readBits(1) == 1
 	hasSliceGroups := reader.readGolomb() > 0
 	pps.listLengths = [2]int{reader.readGolomb() + 1, reader.readGolomb() + 1}
 	pps.hasWeights = [2]bool{reader.readBits(1) == 1, reader.readBits(2) == 1}
 	reader.skipGolomb(3) // Quantizers.
-	pps.hasRedundantCount = reader.readBits(3)&1 == 1
+	pps.hasDeblockingControl, pps.hasRedundantCount = reader.readBits(1) == 1, reader.readBits(2)&1 == 1
 	return pps, !hasSliceGroups && !reader.hasOverrun
 }
 
-// readSlice reads a slice header (7.3.3) up to the end of dec_ref_pic_marking.
+// readSlice reads a slice header (7.3.3).
 func (u *referenceUse) readSlice(unit []byte, sps *h264syntax.SPS, parameters *ParameterSets) {
 	const endOfList, longTermEntry, maxListLength = 3, 2, 32
 	reader := bitReader{data: unit[1:]}
@@ -136,25 +148,34 @@ func (u *referenceUse) readSlice(unit []byte, sps *h264syntax.SPS, parameters *P
 			pps.listLengths[list] = reader.readGolomb() + 1
 		}
 	}
+	u.listLengths, u.listsStart, u.isCABAC = pps.listLengths[:listCount], reader.getPosition(), pps.isCABAC
+	isEditable := !id.isField && sliceType%5 <= 2 && max(pps.listLengths[0], pps.listLengths[1]) <= maxListLength
 	for range listCount {
+		u.firstListCount = len(u.named)
 		for isModified, distance := reader.readBits(1) == 1, 0; isModified && !reader.hasOverrun && len(u.named) < 2*maxListLength; {
 			switch operation := reader.readGolomb(); {
 			case operation >= endOfList:
 				isModified = false
 			case operation == longTermEntry:
 				reader.skipGolomb(1)
+				isEditable = false
 			default:
 				distance += (1 - 2*operation) * (reader.readGolomb() + 1)
 				u.named = append(u.named, findFrame(distance))
 			}
 		}
 	}
+	if u.listsEnd = reader.getPosition(); listCount < 2 {
+		u.firstListCount = len(u.named)
+	}
 	if listCount > 0 && pps.hasWeights[listCount-1] {
 		skipWeights(&reader, min(pps.listLengths[0]+(listCount-1)*pps.listLengths[1], 2*maxListLength), sps.ChromaFormatIdc > 0)
 	}
+	u.markingStart = reader.getPosition()
 	u.isAdaptive = u.isReference && reader.readBits(1) == 1
 	for isMarking := u.isAdaptive; isMarking && !reader.hasOverrun && len(u.removed) < maxListLength; {
-		switch operation := reader.readGolomb(); operation { // Table 7-9.
+		operation := reader.readGolomb()
+		switch isEditable = isEditable && operation <= 1; operation { // Table 7-9.
 		case 1, 3:
 			u.removed = append(u.removed, findFrame(reader.readGolomb()+1))
 			reader.skipGolomb(operation / 3)
@@ -166,6 +187,13 @@ func (u *referenceUse) readSlice(unit []byte, sps *h264syntax.SPS, parameters *P
 			isMarking = false
 		}
 	}
+	if u.markingEnd = reader.getPosition(); pps.isCABAC && listCount > 0 {
+		reader.skipGolomb(1) // cabac_init_idc
+	}
+	if reader.skipGolomb(1); pps.hasDeblockingControl && reader.readGolomb() != 1 { // slice_qp_delta precedes it.
+		reader.skipGolomb(2)
+	}
+	u.headerEnd, u.isEditable = reader.getPosition(), isEditable && !reader.hasOverrun
 }
 
 // skipWeights skips pred_weight_table (7.3.3.2).

@@ -30,12 +30,12 @@ func RepeatPicture(parameterSets, lastUnit []byte, last, shown Picture) ([]byte,
 	if shown.isReference {
 		distance = max(1, (picture.frameNumber-shown.frameNumber)&frameNumberMask)
 	}
-	return appendUnit(appendUnit(nil, buildPPS(ppsID, sps)), buildSkipSlice(sps, ppsID, picture, distance)), picture
+	return appendUnit(appendUnit(nil, buildPPS(ppsID, sps)), buildSkipSlice(sps, ppsID, picture, distance, nil)), picture
 }
 
 // buildSkipSlice follows ITU-T H.264, 7.3.3 and 7.3.4. It copies the reference frame whose frame_num is lower by distance.
-// If picture is a reference, it replaces all others.
-func buildSkipSlice(sps *h264syntax.SPS, ppsID int, picture Picture, distance int) []byte {
+// marking has the codes of an adaptive dec_ref_pic_marking, without their end, if picture is a reference.
+func buildSkipSlice(sps *h264syntax.SPS, ppsID int, picture Picture, distance int, marking []int) []byte {
 	const subtractPictureNumber, endOfModifications = 0, 3
 	writer := newBitWriter(byte(h264syntax.NALUTypeNonIDR))
 	if picture.isReference {
@@ -50,8 +50,7 @@ func buildSkipSlice(sps *h264syntax.SPS, ppsID int, picture Picture, distance in
 		writer.writeGolomb(subtractPictureNumber, distance-1, endOfModifications)
 	}
 	if picture.isReference {
-		writer.writeBits(1, 1) // adaptive_ref_pic_marking_mode_flag
-		writer.writeGolomb(resetOperation, 0)
+		writer.writeMarking(marking)
 	}
 	writer.writeGolomb(0, macroblockCount) // slice_qp_delta, mb_skip_run
 	return writer.finish()

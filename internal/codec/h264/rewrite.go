@@ -103,3 +103,61 @@ func shiftSliceHeader(unit []byte, sps *h264syntax.SPS, frameNumberOffset, order
 	shiftField(id.frameNumber, frameNumberOffset, getFrameNumberLength(sps))
 	return append(appendEscaped(make([]byte, 0, len(unit)+2), head), source.data...)
 }
+
+// writeMarking writes an adaptive dec_ref_pic_marking. codes lacks the operation that ends it.
+func (w *bitWriter) writeMarking(codes []int) {
+	w.writeBits(1, 1)
+	w.writeGolomb(codes...)
+	w.writeGolomb(0)
+}
+
+// copyBits writes the bits of data from start to end.
+func (w *bitWriter) copyBits(data []byte, start, end int) {
+	for ; start < end && (start%8 != 0 || end-start < 8); start++ {
+		w.writeBits(int(data[start/8]>>(7-start%8)), 1)
+	}
+	for shift := w.bitCount % 8; end-start >= 8; start, w.bitCount = start+8, w.bitCount+8 {
+		if value := data[start/8]; shift == 0 {
+			w.data = append(w.data, value)
+		} else {
+			w.data[len(w.data)-1] |= value >> shift
+			w.data = append(w.data, value<<(8-shift))
+		}
+	}
+	if start < end {
+		w.copyBits(data, start, end)
+	}
+}
+
+// replaceReferences returns a slice whose lists start with the frames whose frame_num is lower by distances,
+// and that has marking if it is a reference. frameNumberMask is the highest frame_num.
+func replaceReferences(unit []byte, use *referenceUse, distances [][]int, marking []int, frameNumberMask int) []byte {
+	const subtractPictureNumber, endOfModifications = 0, 3
+	payload, writer := h264syntax.EmulationPreventionRemove(unit[1:]), newBitWriter(unit[0])
+	if use.headerEnd > 8*len(payload) {
+		return unit
+	}
+	writer.copyBits(payload, 0, use.listsStart)
+	for _, list := range distances {
+		writer.writeBits(min(1, len(list)), 1)
+		previous := 0
+		for _, distance := range list {
+			writer.writeGolomb(subtractPictureNumber, (distance-previous-1)&frameNumberMask)
+			previous = distance
+		}
+		if len(list) > 0 {
+			writer.writeGolomb(endOfModifications)
+		}
+	}
+	if writer.copyBits(payload, use.listsEnd, use.markingStart); use.isReference {
+		writer.writeMarking(marking)
+	}
+	dataStart := use.markingEnd
+	if use.isCABAC {
+		writer.copyBits(payload, use.markingEnd, use.headerEnd)
+		writer.writeBits(-1, -writer.bitCount&7)
+		dataStart = (use.headerEnd + 7) &^ 7
+	}
+	writer.copyBits(payload, dataStart, 8*len(payload))
+	return appendEscaped(make([]byte, 0, len(unit)+64), bytes.TrimRight(writer.data, "\x00"))
+}

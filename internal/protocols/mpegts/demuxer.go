@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -53,6 +54,13 @@ func NewDemuxer(writer media.SampleWriter) *Demuxer {
 	demuxer.pmt = sectionReader{tableID: tableIDPMT, emit: demuxer.readPMT}
 	demuxer.video.emit = func(frame media.Sample) error { return writer.WriteVideo(frame) }
 	demuxer.audio.emit = demuxer.emitAudio
+	return demuxer
+}
+
+// NewLiveDemuxer is NewDemuxer for a publisher's stream, whose video it keeps valid after lost packets.
+func NewLiveDemuxer(writer media.SampleWriter) *Demuxer {
+	demuxer := NewDemuxer(writer)
+	demuxer.video.concealer = new(h264.Concealer)
 	return demuxer
 }
 

@@ -36,6 +36,8 @@ type videoReader struct {
 	losses          []packetLoss // Those in data, in order.
 	// hasLosses is set once a frame has been changed for one.
 	hasLosses bool
+	// concealer is nil unless the frames are those of a whole stream. Damaged ones are then only marked.
+	concealer *h264.Concealer
 
 	clock videoClock
 	// isUnaligned is set once a PES packet has started inside an access unit.
@@ -65,18 +67,31 @@ func (r *videoReader) recordLoss(isStuffed bool) {
 	}
 }
 
-// applyLoss returns the first size bytes without the remains of a later frame, or marked as damaged.
-func (r *videoReader) applyLoss(size int) []byte {
+// applyLoss returns the first size bytes without the remains of a later frame.
+func (r *videoReader) applyLoss(size int) (data []byte, isDamaged bool) {
 	if len(r.losses) == 0 || r.losses[0].offset > size {
-		return r.data[:size]
+		return r.data[:size], false
 	}
 	loss := r.losses[0]
 	if loss.followsPES && (loss.offset == size || !r.isUnaligned && h264.HasSlice(r.data[:loss.offset])) {
 		r.hasLosses = r.hasLosses || loss.offset < size
-		return r.data[:loss.offset]
+		return r.data[:loss.offset], false
 	}
 	r.hasLosses = true
-	return h264.MarkDamaged(r.data[:size])
+	return r.data[:size], true
+}
+
+// concealLoss returns the frame that the first size bytes hold, as it is emitted.
+func (r *videoReader) concealLoss(frame media.Sample, size int, isDamaged bool) media.Sample {
+	switch {
+	case r.concealer != nil:
+		if frame = r.concealer.Conceal(frame, isDamaged); len(r.losses) > 0 && r.losses[0].offset <= size {
+			r.concealer.RecordLoss()
+		}
+	case isDamaged:
+		frame.Data = h264.MarkDamaged(frame.Data)
+	}
+	return frame
 }
 
 func (r *videoReader) readPayload(payload []byte, isStart bool) error {
@@ -157,7 +172,8 @@ func (r *videoReader) findPacketAt(offset int) int {
 
 // emitFrame emits the first size bytes. It drops a frame that precedes the track's first timestamps.
 func (r *videoReader) emitFrame(size int) (err error) {
-	frame := media.Sample{Data: r.applyLoss(size), IsKeyframe: h264.IsKeyframe(r.data[:size])}
+	data, isDamaged := r.applyLoss(size)
+	frame := media.Sample{Data: data, IsKeyframe: h264.IsKeyframe(data)}
 	// At offset 1, the zero byte before the start code was the previous packet's padding.
 	index := slices.IndexFunc(r.packets, func(packet packetStart) bool { return packet.hasTimestamps && packet.offset <= 1 })
 	// A PES packet that starts at the delimiter has the frame's timestamps, whichever packet held the earlier units.
@@ -169,7 +185,7 @@ func (r *videoReader) emitFrame(size int) (err error) {
 		r.clock.record(frame)
 	}
 	if index >= 0 || r.clock.extrapolate(&frame) {
-		err = r.emit(frame)
+		err = r.emit(r.concealLoss(frame, size, isDamaged))
 	}
 	r.isUnaligned = r.isUnaligned || slices.ContainsFunc(r.packets, func(packet packetStart) bool {
 		return packet.hasTimestamps && packet.offset > 0 && packet.offset < size-1

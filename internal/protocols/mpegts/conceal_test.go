@@ -1,0 +1,97 @@
+package mpegts_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+var lossSeedCount = flag.Uint64("loss-seeds", 3, "the number of loss patterns for each encoder setting")
+
+func readLiveVideo(t testing.TB, data []byte) []media.Sample {
+	var recorder mpegtstest.Recorder
+	demuxer := mpegts.NewLiveDemuxer(&recorder)
+	_, err := demuxer.Write(data)
+	require.NoError(t, err)
+	require.NoError(t, demuxer.Flush())
+	return recorder.Video
+}
+
+// Each loss is 7 transport packets, as in SRT. See journal/bugs/lost-packets-stop-browsers.md.
+func TestLiveVideoDecodesStrictlyAfterLostPackets(t *testing.T) {
+	const frameCount, gopLength = 144, 24
+	for _, options := range []string{
+		"-preset veryfast", "-preset medium -refs 5 -b_strategy 0", "-bf 0 -profile:v baseline", "-coder 0 -b_strategy 0", "-tune zerolatency -slices 3",
+		"-bf 2 -b-pyramid none -refs 1", "-flags +ildct", "-x264-params open-gop=1:b-adapt=0", "-bf 0 -intra-refresh 1",
+	} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			input := mpegtstest.RunFFmpeg(t, nil, fmt.Sprint("-f lavfi -i testsrc2=r=30:s=160x96 -frames:v ", frameCount, " -c:v libx264 -threads 1 -crf 14 -sc_threshold 0 -g ", gopLength, " ", options, " -f mpegts -"))
+			require.Equal(t, mpegtstest.ReadFrames(t, input).Video, readLiveVideo(t, input), "a stream without a loss")
+			expected, packets := mpegtstest.DecodePictures(t, input, "-i -"), slices.Collect(slices.Chunk(input, mpegts.PacketSize))
+			for seed := range *lossSeedCount {
+				random, data := rand.New(rand.NewPCG(seed, 1)), []byte(nil)
+				for index, start := 0, 0; start < len(packets); index, start = index+1, start+7 {
+					// The first frame and the second half have no loss, and none is long enough for the counter to wrap.
+					if index%2 == 0 || start < len(packets)/20 || start > len(packets)/2 || random.IntN(2+int(seed%3)*6) > 0 {
+						data = append(data, bytes.Join(packets[start:min(len(packets), start+7)], nil)...)
+					}
+				}
+				video := readLiveVideo(t, data)
+				require.Len(t, video, len(mpegtstest.ReadFrames(t, data).Video), "seed %d", seed)
+				output := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
+				actual := mpegtstest.DecodePictures(t, output, "-err_detect explode -i -")
+				require.GreaterOrEqual(t, len(actual), len(video)*19/20, "seed %d", seed)
+				require.Equal(t, expected[frameCount-gopLength:], actual[len(actual)-gopLength:], "seed %d", seed)
+			}
+		})
+	}
+}
+
+func TestLiveDemuxerSurvivesLossesWithWrongBytes(t *testing.T) {
+	t.Parallel()
+	input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=64x64:d=2 -c:v libx264 -threads 1 -g 20 -f mpegts -")
+	for seed := range 300 * *lossSeedCount {
+		random, data := rand.New(rand.NewPCG(seed, 2)), []byte(nil)
+		for index, packet := range slices.Collect(slices.Chunk(input, mpegts.PacketSize)) {
+			if index < 12 || random.IntN(20) > 0 {
+				data = append(data, packet...)
+			}
+			if index >= 12 && random.IntN(3) == 0 { // Mostly in a slice header or a parameter set.
+				data[len(data)-mpegts.PacketSize+24+random.IntN(50)] = byte(random.Uint32())
+			}
+		}
+		var plain, live mpegtstest.Recorder
+		_, plainErr := mpegts.NewDemuxer(&plain).Write(data)
+		_, liveErr := mpegts.NewLiveDemuxer(&live).Write(data)
+		require.Equal(t, plainErr, liveErr, "seed %d", seed)
+		require.Len(t, live.Video, len(plain.Video), "seed %d", seed)
+	}
+}
+
+type discardingWriter struct{}
+
+func (discardingWriter) WriteVideo(media.Sample) error { return nil }
+func (discardingWriter) WriteAudio(media.Sample) error { return nil }
+
+// BenchmarkLiveDemuxer reads 1 s of 60 fps without a loss.
+func BenchmarkLiveDemuxer(b *testing.B) {
+	input := mpegtstest.RunFFmpeg(b, nil, "-f lavfi -i testsrc2=r=60:s=640x360:d=1 -c:v libx264 -preset veryfast -b:v 6M -f mpegts -")
+	for name, newDemuxer := range map[string]func(media.SampleWriter) *mpegts.Demuxer{"plain": mpegts.NewDemuxer, "live": mpegts.NewLiveDemuxer} {
+		b.Run(name, func(b *testing.B) {
+			for demuxer := newDemuxer(discardingWriter{}); b.Loop(); {
+				_, err := demuxer.Write(input)
+				require.NoError(b, err)
+			}
+		})
+	}
+}
