@@ -36,7 +36,7 @@ type Concealer struct {
 
 type heldFrame struct{ inputNumber, outputNumber, lsb int }
 
-// RecordLoss says that whole frames may be missing before the next one.
+// RecordLoss says that whole frames may be missing before the next one. It has an effect only if frame_num confirms that.
 func (c *Concealer) RecordLoss() { c.followsLoss = true }
 
 // Conceal takes each access unit in decode order. A damaged one that it cannot replace is marked with MarkDamaged.
@@ -84,7 +84,7 @@ func (c *Concealer) trackFrame(frame media.Sample, picture Picture, isDamaged bo
 	sps := c.parser.sps
 	step := (picture.frameNumber-c.inputNumber-1)&(1<<getFrameNumberLength(sps)-1) + 1
 	c.followsLoss = c.followsLoss || isDamaged
-	if c.isConcealing = c.isConcealing || c.followsLoss; step > 1 && !c.isConcealing {
+	if c.isConcealing = c.isConcealing || isDamaged || c.followsLoss && step > 1; step > 1 && !c.isConcealing {
 		c.isTracking = false // The publisher has omitted frames, and decoders fill that gap in their own ways.
 		return frame
 	}
@@ -130,7 +130,7 @@ func (c *Concealer) measureOrder(lsb, earlierLSB int) int {
 func (c *Concealer) advanceOrder(picture Picture) (lsb int) {
 	const maxRunOrder = 8 // Leaves room for three B-frames.
 	distance := c.measureOrder(picture.lsb+c.orderOffset, c.lastLSB)
-	if quarter := int(picture.orderMask+1) / 4; c.followsLoss && quarter > 0 {
+	if quarter := int(picture.orderMask+1) / 4; c.followsLoss && c.isConcealing && quarter > 0 {
 		step, referenceLSB := distance, c.held[len(c.held)-1].lsb // A decoder takes the count nearest to that of the latest reference frame.
 		switch isBack := distance <= 0 || c.measureOrder(picture.lsb+c.orderOffset, referenceLSB) <= 0; {
 		case picture.IsIDR, picture.isBFrame && max(distance, -distance) > quarter:

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -75,6 +76,34 @@ func TestLiveDemuxerSurvivesLossesWithWrongBytes(t *testing.T) {
 		_, liveErr := mpegts.NewLiveDemuxer(&live).Write(data)
 		require.Equal(t, plainErr, liveErr, "seed %d", seed)
 		require.Len(t, live.Video, len(plain.Video), "seed %d", seed)
+	}
+}
+
+func TestWrongCountersChangeNoLiveFrame(t *testing.T) {
+	t.Parallel()
+	const videoPID = 0x100
+	for name, test := range map[string]struct {
+		options    string
+		getCounter func(previous byte, index int, isStart bool) byte
+	}{
+		"constant": {"", func(byte, int, bool) byte { return 5 }},
+		"from 0 in each PES packet": {"", func(previous byte, _ int, isStart bool) byte {
+			if isStart {
+				return 0
+			}
+			return previous + 1
+		}},
+		"skips, with correct lengths": {"-omit_video_pes_length 0", func(previous byte, index int, _ bool) byte { return previous + 1 + byte(index%37/36) }},
+	} {
+		input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=60:s=160x96:d=10 -c:v libx264 -preset veryfast -threads 1 -crf 12 "+test.options+" -f mpegts -")
+		expected, counter := mpegtstest.ReadFrames(t, input).Video, byte(0)
+		for index, packet := range slices.Collect(slices.Chunk(input, mpegts.PacketSize)) {
+			if int(packet[1]&0x1f)<<8|int(packet[2]) == videoPID {
+				counter = test.getCounter(counter, index, packet[1]&0x40 != 0) & 0x0f
+				packet[3] = packet[3]&0xf0 | counter
+			}
+		}
+		require.True(t, reflect.DeepEqual(expected, readLiveVideo(t, input)), name)
 	}
 }
 

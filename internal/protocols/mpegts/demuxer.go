@@ -36,6 +36,8 @@ type Demuxer struct {
 	ignoresLosses bool
 	// isVideoStuffed is set if the latest video packet has stuffing, with which muxers end a PES packet.
 	isVideoStuffed bool
+	// videoStartCounter is that of the latest packet that started a video PES packet.
+	videoStartCounter uint8
 	// audioTicksSinceVideo is the audio that has followed the latest video packet.
 	audioTicksSinceVideo int64
 	// audioTrackCount counts the PMT's audio tracks in any codec.
@@ -138,7 +140,6 @@ func hasStuffing(adaptation []byte) bool {
 
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 	const errorFlag, startFlag, adaptationFlag, payloadFlag = 0x80, 0x40, 0x20, 0x10
-	const discontinuityFlag = 0x80 // In the adaptation field.
 	if d.layout.Video.Number == 0 && d.offset > maxSizeBeforePMT {
 		return fmt.Errorf("the first %d bytes of MPEG-TS data hold no PAT and PMT", maxSizeBeforePMT)
 	}
@@ -159,9 +160,7 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 		}
 	case d.layout.Video.Number:
 		if d.counters.video.acceptPacket(&d.layout.Video, counter, payload) {
-			if isSplice := len(adaptation) > 0 && adaptation[0]&discontinuityFlag != 0; d.counters.video.followsLoss && !isSplice && !d.ignoresLosses {
-				d.video.recordLoss(d.isVideoStuffed)
-			}
+			d.checkVideoCounter(counter, isStart, adaptation)
 			d.isVideoStuffed, d.audioTicksSinceVideo = hasStuffing(adaptation), 0
 			err := d.video.readPayload(payload, isStart)
 			if isStart && !d.hasPCR {
@@ -179,6 +178,23 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 		}
 	}
 	return nil
+}
+
+// checkVideoCounter records a loss before a video packet that was accepted.
+func (d *Demuxer) checkVideoCounter(counter uint8, isStart bool, adaptation []byte) {
+	const discontinuityFlag, randomAccessFlag = 0x80, 0x40
+	var flags byte
+	if len(adaptation) > 0 {
+		flags = adaptation[0]
+	}
+	if d.counters.video.followsLoss && flags&discontinuityFlag == 0 && !d.ignoresLosses {
+		// The counter restarts in another file, and in each PES packet of some muxers.
+		isRestart := isStart && counter == 0 && (flags&randomAccessFlag != 0 || d.videoStartCounter == 0)
+		d.video.recordLoss(isStart, d.isVideoStuffed || isRestart)
+	}
+	if isStart {
+		d.videoStartCounter = counter
+	}
 }
 
 func (d *Demuxer) readPAT(section []byte) (err error) {

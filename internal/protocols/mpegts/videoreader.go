@@ -54,30 +54,37 @@ type packetStart struct {
 }
 
 // packetLoss is a position in videoReader.data at which transport packets are missing.
+// Some muxers count wrongly, so a frame is damaged only if the PES packets do not contradict that.
 type packetLoss struct {
 	offset int
-	// followsPES is set if a PES packet has ended there, so that the loss begins with a later one.
-	followsPES bool
+	// followsPES is set if a PES packet has ended there, and precedesPES if one starts there.
+	followsPES, precedesPES bool
 }
 
-// recordLoss precedes the first packet after a loss. isStuffed says whether the last one before it had stuffing.
-func (r *videoReader) recordLoss(isStuffed bool) {
+// recordLoss precedes the first packet after a loss. mayHaveEnded says whether a PES packet without a length counts as complete.
+func (r *videoReader) recordLoss(isStart, mayHaveEnded bool) {
 	if count := len(r.losses); len(r.data) > 0 && (count == 0 || r.losses[count-1].offset < len(r.data)) {
-		r.losses = append(r.losses, packetLoss{len(r.data), r.pes.isComplete() || isStuffed && !r.pes.hasLength})
+		r.losses = append(r.losses, packetLoss{len(r.data), r.pes.isComplete() || mayHaveEnded && !r.pes.hasLength, isStart})
+	}
+}
+
+// retractLosses removes the losses inside the latest PES packet, which has had exactly its declared length.
+func (r *videoReader) retractLosses() {
+	for count := len(r.losses); count > 0 && len(r.packets) > 0 && r.losses[count-1].offset > r.packets[len(r.packets)-1].offset; count-- {
+		r.losses = r.losses[:count-1]
 	}
 }
 
 // applyLoss returns the first size bytes without the remains of a later frame.
 func (r *videoReader) applyLoss(size int) (data []byte, isDamaged bool) {
-	if len(r.losses) == 0 || r.losses[0].offset > size {
+	index := slices.IndexFunc(r.losses, func(loss packetLoss) bool { return loss.offset <= size && (!loss.followsPES || !loss.precedesPES) })
+	if index < 0 {
 		return r.data[:size], false
 	}
-	loss := r.losses[0]
-	if loss.followsPES && (loss.offset == size || !r.isUnaligned && h264.HasSlice(r.data[:loss.offset])) {
-		r.hasLosses = r.hasLosses || loss.offset < size
+	r.hasLosses = true
+	if loss := r.losses[index]; loss.followsPES && !r.isUnaligned && h264.HasSlice(r.data[:loss.offset]) {
 		return r.data[:loss.offset], false
 	}
-	r.hasLosses = true
 	return r.data[:size], true
 }
 
@@ -108,7 +115,9 @@ func (r *videoReader) readPayload(payload []byte, isStart bool) error {
 		}
 		r.packets = append(r.packets, packetStart{r.pes.header, len(r.data)})
 	}
-	r.data = append(r.data, data...)
+	if r.data = append(r.data, data...); len(r.losses) > 0 && len(data) > 0 && r.pes.hasLength && r.pes.missingSize == 0 {
+		r.retractLosses()
+	}
 	if !followsHeader && len(r.data)-r.scannedSize < maxUnscannedSize {
 		return nil
 	}
