@@ -66,6 +66,7 @@ A numbered takeover with `must_continue` disconnects a live stream, and then get
 | Commit first, and disconnect then | The incumbent's unsaved frames, up to a segment, are lost. |
 | Accept the segment after those frames | Timestamps go back, which is what `must_continue` excludes. |
 | Shift it on the server | The publisher's later segments are stored unchanged, so the next one goes back. |
+| Cut the incumbent's segment, and hold its saves instead of disconnecting it | It may work, and was not built. It needs a new verdict between servers, and a cut inside a GOP, after which a resumed stream has a Dependent segment. |
 
 ## How soon a standby takes over
 

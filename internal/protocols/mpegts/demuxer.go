@@ -36,8 +36,8 @@ type Demuxer struct {
 	ignoresLosses bool
 	// isVideoStuffed is set if the latest video packet has stuffing, with which muxers end a PES packet.
 	isVideoStuffed bool
-	// videoStartCounter is that of the latest packet that started a video PES packet.
-	videoStartCounter uint8
+	// countsAcrossPES is set once a video PES packet has started with a counter other than 0.
+	countsAcrossPES bool
 	// audioTicksSinceVideo is the audio that has followed the latest video packet.
 	audioTicksSinceVideo int64
 	// audioTrackCount counts the PMT's audio tracks in any codec.
@@ -188,13 +188,11 @@ func (d *Demuxer) checkVideoCounter(counter uint8, isStart bool, adaptation []by
 		flags = adaptation[0]
 	}
 	if d.counters.video.followsLoss && flags&discontinuityFlag == 0 && !d.ignoresLosses {
-		// The counter restarts in another file, and in each PES packet of some muxers.
-		isRestart := isStart && counter == 0 && (flags&randomAccessFlag != 0 || d.videoStartCounter == 0)
+		// The counter restarts in another file, like that of the PAT, and in each PES packet of some muxers.
+		isRestart := isStart && counter == 0 && (flags&randomAccessFlag != 0 && d.layout.PAT.NextCounter == 1 || !d.countsAcrossPES)
 		d.video.recordLoss(isStart, d.isVideoStuffed || isRestart)
 	}
-	if isStart {
-		d.videoStartCounter = counter
-	}
+	d.countsAcrossPES = d.countsAcrossPES || isStart && counter != 0
 }
 
 func (d *Demuxer) readPAT(section []byte) (err error) {
