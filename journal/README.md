@@ -113,6 +113,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [viewer-delay](viewer-delay.md): the hold-back, the proxies' timeouts and the measured delays with parts
 - [origin-throughput](origin-throughput.md): playlists per core
 - [hot-channels](hot-channels.md): shared calls to the owner, and a hot channel's rank in the request queue
+- [playback-audit](playback-audit.md): what grows with viewers on each playback route, and its bound
 - [response-memory](response-memory.md): limits on what responses hold, and content that is generated once
 - [edge-timeouts](edge-timeouts.md): wait limits, whole segments and routing by holder
 - [edge-cache](edge-cache.md): an nginx edge that never goes backward

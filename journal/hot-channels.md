@@ -12,7 +12,7 @@ A playlist must be no older than any that was served before its request arrived.
 | Share the wait, and then read again | Exact, but each listing waits for another round trip and a read of etcd. Not built. |
 | Join only a call that has not begun (`batch.Calls`) | Chosen. A key's next call begins when the previous one ends, or has run for 100 ms. A lone request waits for nothing. |
 
-A playlist thus has at most ten new calls per second and server while it blocks. Hinted parts and unfinished recordings are read in the same way. Access is still checked for each viewer, before and after the wait.
+A playlist thus has at most ten new calls per second and server while it blocks. Hinted parts and unfinished recordings are read in the same way. Waiters are woken 32 at a time, so the run queue stays short. Access is still checked for each viewer, before and after the wait.
 
 ## The request queue
 

@@ -5,13 +5,14 @@ Joined and audio-only segments were counted, but once per viewer, so a popular o
 
 ## Design
 
-An origin has three instances of `transferSet`, so that no kind displaces another:
+An origin has four instances of `transferSet`, so that no kind displaces another:
 
 | Responses | Limit | What counts |
 | --- | --- | --- |
 | Stored live segments and parts | A quarter of the buffers | Each distinct object |
 | Joined and audio-only ones | That, or a quarter of the heap if less | Each distinct result; its inputs while it is generated |
 | Recordings and clips | A quarter of the heap | Each distinct playlist or audio segment, and 320 KiB per download or lookup |
+| Thumbnails | A thirty-second of the heap | Each response |
 
 Generated content has a key that determines its bytes: the objects and ranges, or a checksum of the recording's listed index. Each request still checks access and reads the current index, so sharing makes no answer older.
 One goroutine generates it, and waits for a core between its reads and its computation. The result stays for 8 s, or until its memory is needed.

@@ -34,20 +34,36 @@ const (
 // listen opens every configured listener, so that a taken port fails the start at once.
 func (s *server) listen() error {
 	publicTLS := s.tls.public
-	if !s.config.TLS.IsEnabled() {
+	publicHandler := s.newPublicHandler()
+	if s.config.TLS.IsEnabled() {
+		publicHandler = requireTLS(publicHandler)
+	} else {
 		publicTLS = nil // The certificate is for RTMPS only.
 	}
 	addresses := s.config.Listen
 	streams := &streamQuota{limit: 3 * s.capacity.heapBytes / heapPerViewerRequest / 2} // Viewers may take two thirds.
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
-		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newPublicHandler()))))),
+		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(publicHandler))))),
 		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newViewerHandler()))))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
 		s.serveSRT("srt", addresses.SRT, srt.Listen),
 		s.serveSRT("encrypted_srt", addresses.EncryptedSRT, srt.ListenEncrypted),
 	)
+}
+
+// requireTLS exempts only the probes. A load balancer's check would otherwise wait behind its clients' handshakes,
+// and fail on every server at once (journal/bugs/handshakes-mark-servers-down.md).
+func requireTLS(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil || r.URL.Path == "/readyz" || r.URL.Path == "/healthz" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Connection", "close")
+		http.Error(w, "Client sent an HTTP request to an HTTPS server.", http.StatusBadRequest) // As net/http answers.
+	})
 }
 
 // setDeadlines keeps a client that stops sending or reading from holding its connection. It also
@@ -127,7 +143,7 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}
-	if tlsConfig != nil && name == "viewer" { // newViewerHandler decides who may use plaintext.
+	if tlsConfig != nil && name != "peer" { // requireTLS or newViewerHandler decides who may use plaintext.
 		listener = socket.NewOptionalTLSListener(listener, tlsConfig, headerTimeout)
 	}
 	var protocols http.Protocols
@@ -141,7 +157,7 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),
 	}
 	s.runFallibleTask(func(context.Context) (err error) {
-		if tlsConfig != nil && name != "viewer" {
+		if tlsConfig != nil && name == "peer" {
 			err = httpServer.ServeTLS(listener, "", "")
 		} else {
 			err = httpServer.Serve(listener)

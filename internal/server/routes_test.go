@@ -51,3 +51,15 @@ func TestLowestRenditionHasItsOwnQueueForTheCores(t *testing.T) {
 	require.Equal(t, admission.ClassSheddable, classifyTransfer(job.NewRenditionSet(3)))
 	require.Equal(t, admission.ClassJoin, classifyWorkerRequest(httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerproto.SessionPath, nil)))
 }
+
+func TestOnlyProbesAreAnsweredInPlaintextBesideTLS(t *testing.T) {
+	handler := requireTLS(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for url, expectedStatus := range map[string]int{
+		"http://server/readyz": http.StatusOK, "http://server/healthz": http.StatusOK, "https://server/v1/status": http.StatusOK,
+		"http://server/v1/status": http.StatusBadRequest, "http://server/readyz/../metrics": http.StatusBadRequest, "http://server/hls/a/master.m3u8": http.StatusBadRequest,
+	} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, url, nil))
+		require.Equal(t, expectedStatus, response.Code, url)
+	}
+}
