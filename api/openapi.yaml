@@ -1725,6 +1725,7 @@ components:
             recordings: {type: integer, description: That this server is writing.}
             spool_bytes: {type: integer}
             spool_limit_bytes: {type: integer}
+            files_without_room: {type: integer, description: "Those of `under_replicated` that neither another spool nor the archive can take."}
             awaits_replacement: {type: boolean, description: No restored recording is purged until a restore with `replaces_original`.}
             shorter_retention_at: {type: string, format: date-time, description: When a shorter `archive.retention_days` begins to purge recordings.}
             error: {type: string, description: "Why uploads or reads fail, while they do."}

@@ -66,6 +66,8 @@ type Status struct {
 	KeepsPurgedFiles bool `json:"keeps_purged_files,omitempty"`
 	// UnknownSpoolDirectories are some of those in the spool that belong to no item of the catalog.
 	UnknownSpoolDirectories []string `json:"unknown_spool_directories,omitempty"`
+	// FilesWithoutRoom counts the under-replicated spooled files that neither another spool nor the archive can take.
+	FilesWithoutRoom int `json:"files_without_room,omitempty"`
 	PurgeStatus
 }
 
@@ -74,9 +76,13 @@ func (s *Service) GetStatus() *Status {
 	if s.options.Bucket == nil && s.options.Spool.GetUsedBytes() == 0 && s.storage.getFailure() == "" {
 		return nil
 	}
-	return &Status{
+	status := &Status{
 		Recordings: int(s.recordingCount.Load()), SpoolBytes: s.options.Spool.GetUsedBytes(), SpoolLimitBytes: s.options.Spool.GetQuota(),
 		Error: s.storage.getFailure(), PurgeError: *cmp.Or(s.storage.purgeFailure.Load(), new("")), KeepsPurgedFiles: s.storage.keepsPurgedFiles.Load(),
 		UnknownSpoolDirectories: *cmp.Or(s.storage.unknownDirectories.Load(), new([]string)), PurgeStatus: s.getPurgeStatus(),
 	}
+	if s.options.Bucket == nil || status.Error != "" { // Otherwise they are about to be uploaded.
+		status.FilesWithoutRoom = s.options.Spool.CountFilesWithoutRoom()
+	}
+	return status
 }

@@ -74,14 +74,24 @@ func describeDrain(status admin.Status, name string) (server admin.ServerStatus,
 	if !server.Live {
 		return admin.ServerStatus{}, "", fmt.Errorf("server %s stopped or was silent before it was drained; repeat the command once it is live", name)
 	}
-	if !server.Draining || server.Error != "" || server.ShardCount+server.WorkerCount+server.PublisherCount+server.UnderReplicated > 0 {
+	var blockedCount int
+	if server.Archive != nil {
+		blockedCount = server.Archive.FilesWithoutRoom
+	}
+	if !server.Draining || server.Error != "" || server.ShardCount+server.WorkerCount+server.PublisherCount > 0 || server.UnderReplicated > blockedCount {
 		line = fmt.Sprintf("Waiting for %d shards, %d workers, %d publishers and %d segments",
 			server.ShardCount, server.WorkerCount, server.PublisherCount, server.UnderReplicated)
+		if blockedCount > 0 {
+			line += "; the drain will fail, because the other spools lack room: " + admin.SpoolRoomAdvice
+		}
 		if server.PublisherCount > 0 {
 			line += "; publishers are disconnected after drain_timeout, or when you stop the server"
 		}
 	} else if err := status.Metadata.CheckStop(name, draining); err != nil {
 		line = "Waiting for the other etcd members: " + err.Error()
+	} else if blockedCount > 0 {
+		return admin.ServerStatus{}, "", fmt.Errorf("server %s has handed over its work, but the other spools lack room for %d of its files, so its disk is still needed. "+
+			"Restart it now, and they have one copy until it is back; or %s, and repeat the command; or run 'sparecast server resume %[1]s'", name, blockedCount, admin.SpoolRoomAdvice)
 	}
 	return server, line, nil
 }

@@ -40,6 +40,7 @@ type putHeader struct {
 	contentSize int64
 	checksum    uint64
 	class       Class
+	isForDrain  bool // The copy replaces that of a draining server.
 	// writer is the server that sends the body, or 0. writerServers is the result of describeServers with which it chose the holders.
 	writer        cluster.ServerID
 	writerServers string
@@ -59,6 +60,8 @@ type localFile struct {
 	damage     error // Of the latest read.
 	verifiedAt time.Time
 	survey     survey
+	// isBeingDropped is set while dropSurplusCopy has the other copies verified. retainFile clears it.
+	isBeingDropped bool
 }
 
 // CountObjects implements scrub.Unit.
@@ -135,28 +138,42 @@ func (d *disk) findFile(key string) (*localFile, error) {
 	return nil, ErrNotFound
 }
 
+// retainFile is findFile for a request whose sender may count on the copy. It cancels a drop in progress.
+func (d *disk) retainFile(key string) (*localFile, error) {
+	d.mutex.Lock()
+	if file := d.files[key]; file != nil {
+		file.isBeingDropped = false
+	}
+	d.mutex.Unlock()
+	return d.findFile(key)
+}
+
 // reserveSpace adds size to the used bytes if the quota allows it. A negative size always succeeds.
-func (d *disk) reserveSpace(size int64, class Class) error {
+func (d *disk) reserveSpace(size int64, header putHeader) error {
 	quota := d.getQuota()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if limit := quota.computeLimit(d.usage, class); size > 0 && d.usage.totalBytes+size > limit {
+	limit := quota.computeLimit(d.usage, header.class)
+	if header.isForDrain {
+		limit = limit / 100 * drainPercent
+	}
+	if size > 0 && d.usage.totalBytes+size > limit {
 		return fmt.Errorf("%w: %d of its %d bytes are used", ErrFull, d.usage.totalBytes, limit)
 	}
-	d.usage.addBytes(size, class)
+	d.usage.addBytes(size, header.class)
 	return nil
 }
 
 // writeFile stores body. A file gets its name only once its content is durable.
 func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header putHeader) error {
-	if existing, err := d.findFile(key); existing != nil && err != nil {
+	if existing, err := d.retainFile(key); existing != nil && err != nil {
 		return fmt.Errorf("a damaged copy of %s waits for its removal", key)
 	} else if existing != nil { // Any content that a key has had is valid.
 		_, err := io.Copy(io.Discard, body)
 		return err
 	}
 	file := &localFile{key: key, size: computeFileSize(header.contentSize), class: header.class, writer: header.writer, writerServers: header.writerServers}
-	if err := d.reserveSpace(file.size, file.class); err != nil {
+	if err := d.reserveSpace(file.size, header); err != nil {
 		return err
 	}
 	temporaryName := temporaryPrefix + rand.Text()
@@ -167,7 +184,7 @@ func (d *disk) writeFile(ctx context.Context, key string, body io.Reader, header
 	}
 	if named != file {
 		_ = d.directory.Remove(temporaryName) // Otherwise the next start removes it.
-		err = errors.Join(err, d.reserveSpace(-file.size, file.class))
+		err = errors.Join(err, d.reserveSpace(-file.size, header))
 	}
 	if err != nil {
 		return err
@@ -230,6 +247,7 @@ func (d *disk) nameFile(temporaryName string, file *localFile) (*localFile, erro
 	d.namesMutex.Lock()
 	defer d.namesMutex.Unlock()
 	if existing := d.files[file.key]; existing != nil {
+		_, _ = d.retainFile(file.key) // It may not be durable yet.
 		return existing, nil
 	}
 	if err := d.directory.Rename(temporaryName, file.formatName()); err != nil {

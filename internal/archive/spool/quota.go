@@ -11,7 +11,11 @@ const (
 	ClassEvidence Class = "evidence"
 )
 
-const indexReserveDivisor = 20
+const (
+	indexReserveDivisor = 20
+	// drainPercent is the share of a limit up to which a drain may add copies. The rest is for new files and for repair.
+	drainPercent = 90
+)
 
 // Quota bounds one server's copies.
 type Quota struct {

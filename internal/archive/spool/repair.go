@@ -30,6 +30,8 @@ const (
 	// surveyInterval is how often a file's other copy is looked for while no server fails or reports damage.
 	surveyInterval      = 10 * timing.Housekeeping
 	parallelRepairCount = 32
+	// minRefusalCount consecutive repairs must find no room before that is reported. Concurrent copies of a file reserve it twice.
+	minRefusalCount = 3
 )
 
 // survey is what a holder last found out about a file's other copies.
@@ -39,7 +41,9 @@ type survey struct {
 	// retryDelay is 0 unless the repair has failed.
 	retryDelay time.Duration
 	dueAt      time.Time
-	// reportCount counts the reports of damage by other holders. Each voids the survey in progress.
+	// refusalCount counts the consecutive repairs, with these servers, that every target has refused with ErrFull.
+	refusalCount int
+	// reportCount counts the other holders' reports that they drop their copies. Each voids the survey in progress.
 	reportCount int
 }
 
@@ -93,6 +97,14 @@ func (s *Spool) CountUnderReplicated() int {
 	})))
 }
 
+// CountFilesWithoutRoom returns the number of under-replicated local files for whose further copy no server has room.
+func (s *Spool) CountFilesWithoutRoom() int {
+	current := s.getSituation()
+	return len(s.disk.listFiles(func(file *localFile) bool {
+		return file.survey.servers == current.servers && file.survey.refusalCount >= minRefusalCount
+	}))
+}
+
 // CountCorruptions returns the number of local copies in which this process has found a wrong checksum.
 func (s *Spool) CountCorruptions() int64 { return s.disk.corruptionCount.Load() }
 
@@ -122,7 +134,7 @@ type repairer struct {
 }
 
 // RunRepair reads the local copies back, and restores the other copy of each after a server has failed, restarted, begun
-// to drain or reported damage, until ctx ends. isNeeded says whether a file may still be missing from the archive.
+// to drain or reported damage, until ctx ends. It drops surplus copies. isNeeded says whether a file may still be missing from the archive.
 func (s *Spool) RunRepair(ctx context.Context, isNeeded func(ctx context.Context, key string) bool) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -175,6 +187,11 @@ func (r *repairer) surveyFile(ctx context.Context, current *situation, file *loc
 		next.retryDelay = min(max(2*previous.retryDelay, timing.Failure), timing.Session)
 		next.dueAt = time.Now().Add(next.retryDelay)
 	}
+	if errors.Is(err, ErrFull) {
+		if next.refusalCount = 1; previous.servers == next.servers {
+			next.refusalCount += previous.refusalCount
+		}
+	}
 	r.disk.mutex.Lock()
 	defer r.disk.mutex.Unlock()
 	if file.survey.reportCount == previous.reportCount {
@@ -203,36 +220,67 @@ func (s *Spool) acceptDamageReport(ctx context.Context, file *localFile) error {
 	return s.disk.streamFile(ctx, file.key, func(*io.SectionReader, uint64) error { return nil })
 }
 
-// repairFile returns false without an error if only other servers could raise the file's level.
+// repairFile returns false without an error if only other servers could raise the file's level, and true with
+// an error if its copy may be surplus. The error wraps ErrFull only if every target lacks room.
 func (r *repairer) repairFile(ctx context.Context, current *situation, file *localFile) (isComplete bool, err error) {
 	view := current.view
+	ranked := slices.DeleteFunc(rankTargets(view, file.key), func(t target) bool { return !t.IsEligible() || t.ID == view.Self && !current.countsSelf })
+	selfIndex := slices.IndexFunc(ranked, func(t target) bool { return t.ID == view.Self })
+	targets, isHolder := ranked, map[cluster.ServerID]bool{view.Self: true}
 	var spread redundancy.Spread
-	targets := slices.DeleteFunc(rankTargets(view, file.key), func(t target) bool {
-		if t.ID == view.Self && current.countsSelf {
-			spread = spread.Add(t.location)
-		}
-		return t.ID == view.Self || !t.IsEligible()
-	})
+	if selfIndex >= 0 {
+		targets, spread = slices.Concat(ranked[:selfIndex], ranked[selfIndex+1:]), spread.Add(ranked[selfIndex].location)
+	}
+	var queryErr error
 	for t, err := range r.queryTargets(ctx, copyQuery, file.key, listLikelyHolders(targets)) {
 		if err == nil {
-			spread = spread.Add(t.location)
+			spread, isHolder[t.ID] = spread.Add(t.location), true
+		} else if !errors.Is(err, ErrNotFound) {
+			queryErr = err
 		}
-		if spread.GetLevel() == redundancy.Full {
+		if spread.GetLevel() == redundancy.Full && selfIndex < retainedCopyCount {
 			return true, nil
 		}
 	}
-	if !r.isNeeded(ctx, file.key) {
+	if spread.GetLevel() == redundancy.Full {
+		retained := selectRetainedHolders(slices.DeleteFunc(ranked, func(t target) bool { return !isHolder[t.ID] }))
+		if retained == nil || slices.ContainsFunc(retained, func(t target) bool { return t.ID == view.Self }) {
+			return true, queryErr
+		}
+		return true, r.dropSurplusCopy(ctx, file, retained)
+	} else if !r.isNeeded(ctx, file.key) {
 		return true, nil
 	}
-	spread, errs := addCopies(spread, targets, selectTarget, func(t target) error { return r.copyFile(ctx, view, t, file) })
+	header := putHeader{class: file.class, writerServers: describeServers(view), isForDrain: r.isCopyForDrain(ctx, current, file.key, spread)}
+	spread, errs := addCopies(spread, targets, selectTarget, func(t target) error { return r.copyFile(ctx, t, file, header) })
 	// Every server that would add a zone has just been tried.
 	if spread.GetLevel() == redundancy.Full || redundancy.IsLeftToOthers(view.GetSelf(), spread, func(redundancy.Spread) bool { return false }) {
 		return true, nil
+	} else if index := slices.IndexFunc(errs, func(err error) bool { return !errors.Is(err, ErrFull) }); index >= 0 {
+		return false, errs[index]
 	}
 	return false, errors.Join(errs...)
 }
 
-func (r *repairer) copyFile(ctx context.Context, view *cluster.View, t target, file *localFile) error {
+// isCopyForDrain reports whether a file, whose copies on eligible servers are in spread, lacks a copy only because
+// its holder drains or has stopped after a drain.
+func (r *repairer) isCopyForDrain(ctx context.Context, current *situation, key string, spread redundancy.Spread) bool {
+	view := current.view
+	if down := slices.DeleteFunc(slices.Clone(view.Servers), cluster.Server.IsLive); len(down) > 0 &&
+		!slices.ContainsFunc(down, func(server cluster.Server) bool { return !server.IsDraining() }) {
+		return true
+	}
+	// A slow server is not asked, since each file would wait for it.
+	draining := slices.DeleteFunc(rankTargets(view, key), func(t target) bool { return t.State != cluster.StateDraining })
+	for t, err := range r.queryTargets(ctx, copyQuery, key, draining) {
+		if err == nil {
+			spread = spread.Add(t.location)
+		}
+	}
+	return spread.GetLevel() == redundancy.Full
+}
+
+func (r *repairer) copyFile(ctx context.Context, t target, file *localFile, header putHeader) error {
 	release, err := r.window.Acquire(ctx, file.size)
 	if err != nil {
 		return err
@@ -245,6 +293,7 @@ func (r *repairer) copyFile(ctx context.Context, view *cluster.View, t target, f
 		return err
 	}
 	return r.disk.streamFile(ctx, file.key, func(content *io.SectionReader, checksum uint64) error {
-		return r.putCopy(ctx, view, t, file.key, content, checksum, file.class)
+		header.checksum = checksum
+		return r.putCopy(ctx, t, file.key, content, header)
 	})
 }

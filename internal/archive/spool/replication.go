@@ -88,11 +88,15 @@ type query struct {
 	reportsDamage bool
 }
 
-var copyQuery = query{route: routePath}
+var (
+	copyQuery = query{route: routePath}
+	// verificationQuery has its own route, so a server of release 0.4 denies it.
+	verificationQuery = query{route: verifyRoutePath}
+)
 
 func (s *Spool) sendQuery(ctx context.Context, t target, q query, key string) error {
 	timeout := timing.Failure
-	if q.reportsDamage {
+	if q.reportsDamage || q == verificationQuery {
 		timeout = timing.Session
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -130,13 +134,16 @@ func (s *Spool) queryTargets(ctx context.Context, q query, key string, groups ..
 	}
 }
 
-func (s *Spool) putCopy(ctx context.Context, view *cluster.View, t target, key string, content *io.SectionReader, checksum uint64, class Class) error {
+func (s *Spool) putCopy(ctx context.Context, t target, key string, content *io.SectionReader, header putHeader) error {
 	return transfer.Send(ctx, content, silenceTimeout, func(ctx context.Context, body io.Reader) error {
 		response, err := s.sendRequest(ctx, t, http.MethodPut, routePath, key, func(request *http.Request) {
 			request.Body, request.ContentLength = io.NopCloser(body), content.Size()
-			request.Header.Set(checksumHeader, strconv.FormatUint(checksum, 16))
-			request.Header.Set(serversHeader, describeServers(view))
-			request.Header.Set(classHeader, string(class))
+			request.Header.Set(checksumHeader, strconv.FormatUint(header.checksum, 16))
+			request.Header.Set(serversHeader, header.writerServers)
+			request.Header.Set(classHeader, string(header.class))
+			if header.isForDrain {
+				request.Header.Set(drainHeader, "true")
+			}
 		})
 		if err != nil {
 			return err
@@ -182,9 +189,10 @@ func addCopies(spread redundancy.Spread, targets []target, selectNext func(redun
 // Put returns once two hosts have the file, in two zones if possible. The error wraps ErrFull if a server lacked room.
 func (s *Spool) Put(ctx context.Context, key string, data []byte, class Class) error {
 	view, _ := s.options.Membership.GetView()
-	content, checksum := transfer.NewMemory(data).NewReader(), object.ComputeChecksum(data)
+	content := transfer.NewMemory(data).NewReader()
+	header := putHeader{checksum: object.ComputeChecksum(data), class: class, writerServers: describeServers(view)}
 	spread, errs := addCopies(redundancy.Spread{}, rankTargets(view, key), selectWriteTarget, func(t target) error {
-		return s.putCopy(ctx, view, t, key, content, checksum, class)
+		return s.putCopy(ctx, t, key, content, header)
 	})
 	if spread.GetLevel() < redundancy.TwoHosts {
 		return errors.Join(append(errs, errors.New("spool has no copies on two hosts"))...)

@@ -27,6 +27,8 @@ import (
 const (
 	routePath       = "/peer/v1/spool/"
 	uploadRoutePath = "/peer/v1/spool-upload/"
+	verifyRoutePath = "/peer/v1/spool-verify/"
+	drainHeader     = "Sparecast-Drain"
 	checksumHeader  = "Sparecast-Checksum"
 	serversHeader   = "Sparecast-Servers"
 	classHeader     = "Sparecast-Class"
@@ -126,6 +128,7 @@ func (s *Spool) RegisterPeerRoutes(router httpapi.Router) {
 	router.HandleFunc("PUT "+routePath+"{server}/{key...}", s.newHandler(s.servePut))
 	router.HandleFunc("GET "+routePath+"{server}/{key...}", s.newHandler(s.serveGet))
 	router.HandleFunc("GET "+uploadRoutePath+"{server}/{key...}", s.newHandler(s.serveUploadQuery))
+	router.HandleFunc("GET "+verifyRoutePath+"{server}/{key...}", s.newHandler(s.serveVerification))
 }
 
 func (s *Spool) newHandler(serve func(w http.ResponseWriter, r *http.Request, key string) error) http.HandlerFunc {
@@ -160,12 +163,12 @@ func (s *Spool) servePut(w http.ResponseWriter, r *http.Request, key string) err
 	body := deadlineReader{r.Body, http.NewResponseController(w).SetReadDeadline}
 	return s.disk.writeFile(r.Context(), key, body, putHeader{
 		contentSize: r.ContentLength, checksum: checksum, class: Class(r.Header.Get(classHeader)),
-		writer: parseSender(r), writerServers: r.Header.Get(serversHeader),
+		writer: parseSender(r), writerServers: r.Header.Get(serversHeader), isForDrain: r.Header.Get(drainHeader) != "",
 	})
 }
 
 func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request, key string) error {
-	switch file, err := s.disk.findFile(key); {
+	switch file, err := s.disk.retainFile(key); {
 	case err != nil:
 		return err
 	case r.Header.Get(damageHeader) != "":

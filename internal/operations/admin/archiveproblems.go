@@ -5,9 +5,12 @@ import "slices"
 // spoolWarningPercent equals the threshold in deploy/prometheus/alerts.yaml.
 const spoolWarningPercent = 75
 
+// SpoolRoomAdvice says how to make room for the copies of spooled files.
+const SpoolRoomAdvice = "set or repair archive.url, add a server, or raise archive.spool_limit on the others"
+
 // checkArchive reports each condition once, because all servers share the archive.
 func (d *diagnosis) checkArchive() {
-	var failingNames, fullNames, unknownNames, unknownDirectories []string
+	var failingNames, fullNames, blockedNames, unknownNames, unknownDirectories []string
 	var failure, purgeFailure string
 	var keepsPurgedFiles bool
 	for _, server := range d.Servers {
@@ -22,6 +25,9 @@ func (d *diagnosis) checkArchive() {
 		}
 		if len(server.Archive.UnknownSpoolDirectories) > 0 {
 			unknownNames, unknownDirectories = append(unknownNames, server.Name), append(unknownDirectories, server.Archive.UnknownSpoolDirectories...)
+		}
+		if server.Archive.FilesWithoutRoom > 0 {
+			blockedNames = append(blockedNames, server.Name)
 		}
 		keepsPurgedFiles = keepsPurgedFiles || server.Archive.KeepsPurgedFiles
 		if server.Archive.SpoolLimitBytes > 0 && server.Archive.SpoolBytes > server.Archive.SpoolLimitBytes/100*spoolWarningPercent {
@@ -41,6 +47,10 @@ func (d *diagnosis) checkArchive() {
 	if slices.Sort(unknownDirectories); len(unknownNames) > 0 {
 		d.addProblem(SeverityWarning, "Spool has unknown files", "The spool of %s has files of %s, which the catalog lacks. They may be the only copies. "+
 			"Restore a backup that lists them, or delete the files with these IDs from DATA_DIR/spool on all of these servers.", joinNames(unknownNames), joinNames(slices.Compact(unknownDirectories)))
+	}
+	if len(blockedNames) > 0 {
+		d.addProblem(SeverityWarning, "No room for spool copies", "No other server has room for spooled files of %s, so their repair or drain cannot end. Resume or start the other servers, %s.",
+			joinNames(blockedNames), SpoolRoomAdvice)
 	}
 	if len(fullNames) > 0 {
 		d.addProblem(SeverityCritical, "Spool almost full", "The spool of %s is over %d%% full. Once it is full, recordings get gaps. Check archive.url, or raise archive.spool_limit.",
