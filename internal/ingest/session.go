@@ -266,6 +266,9 @@ func (s *session) flushFrames(readErr error) (err error) {
 	if readErr != nil && (s.cutCount == 0 && !errors.Is(readErr, errDraining) || getHTTPStatus(readErr) == http.StatusInternalServerError) {
 		return nil
 	}
+	if readErr != nil {
+		return newInputError(s.segmenter.FlushInterrupted())
+	}
 	return newInputError(s.segmenter.Flush())
 }
 

@@ -74,7 +74,7 @@ func newStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 func (s *StreamSource) ReadSegment() (Segment, error) {
 	for len(s.ready) == 0 && s.endError == nil {
 		if s.endError = s.readMore(); s.endError != nil && s.hasSegment {
-			_ = s.segmenter.Flush() // The frames before a failure are published, and endError is the cause to report.
+			_ = s.segmenter.FlushInterrupted() // The frames before a failure are published, and endError is the cause to report.
 		}
 	}
 	if len(s.ready) == 0 {

@@ -38,6 +38,8 @@ type outputState struct {
 	audioConfig aac.AudioConfig
 	converter   aac.Converter
 	isVideoOnly bool // See Previous.IsVideoOnly.
+	// hasPrevious is set if the first segment continues another broadcast, and isInterrupted if one will probably continue the last.
+	hasPrevious, isInterrupted bool
 	// lastAudioPTS and audioEnd are those of the latest output frame.
 	lastAudioPTS, audioEnd int64
 }
@@ -97,7 +99,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	output, first := &s.output, s.video.frames[0]
 	if output.index == 0 && s.options.FindPrevious != nil {
 		if previous, exists := s.options.FindPrevious(); exists {
-			output.startTicks, output.lastAudioPTS = previous.EndTicks, previous.EndTicks+minDTSLead-1
+			output.startTicks, output.hasPrevious = previous.EndTicks, true
 			output.audioConfig, output.isVideoOnly = cmp.Or(output.audioConfig, previous.Audio), previous.IsVideoOnly
 			s.parts.isPermanent = s.parts.isPermanent || previous.HasParts && first.role != startsSegment
 		}
@@ -200,11 +202,28 @@ func (o *outputState) fillAudio(frames, lookahead []media.Sample, startPTS, endP
 	if o.format.AudioCodec == "" {
 		o.audioEnd = startPTS
 	}
+	// At a reconnect, each broadcast's audio covers exactly the time of its pictures. If a frame starts before its predecessor,
+	// or over two frames after it, Chromium discards the video up to the next keyframe.
+	isFirst := o.index == 0 && o.hasPrevious
+	if isFirst {
+		o.lastAudioPTS = startPTS - 1
+	}
 	frames, silenceTicks := o.converter.ConvertFrames(removeLateFrames(frames, o.lastAudioPTS), lookahead, o.audioConfig)
 	audio = aac.FillAudio(removeLateFrames(frames, o.lastAudioPTS), o.audioConfig, o.audioEnd, endPTS)
 	audio.SilenceTicks += silenceTicks
-	// A discontinuity may follow the last segment. There, a gap of over two frames splits the buffer of Chromium's native player.
-	if isLast && endPTS-audio.EndPTS > 2*aac.GetAudioTicks(audio.Frames[len(audio.Frames)-1].Data) {
+	if isFirst {
+		silence := aac.FillAudio(nil, o.audioConfig, 0, 0)
+		for pts := audio.Frames[0].PTS - silence.EndPTS; pts >= startPTS; pts -= silence.EndPTS {
+			audio.Frames = slices.Insert(audio.Frames, 0, media.Sample{PTS: pts, DTS: pts, Data: silence.Frames[0].Data})
+			audio.SilenceTicks += silence.SilenceTicks
+		}
+	}
+	// After a clean end, only a gap of over two frames is filled. It would split the buffer of Chromium's native player.
+	maxGap := 2 * aac.GetAudioTicks(audio.Frames[len(audio.Frames)-1].Data)
+	if o.isInterrupted {
+		maxGap = 0
+	}
+	for isLast && endPTS-audio.EndPTS > maxGap {
 		silence := aac.FillAudio(nil, o.audioConfig, audio.EndPTS, endPTS)
 		audio = aac.FilledAudio{Frames: append(audio.Frames, silence.Frames...), EndPTS: silence.EndPTS, SilenceTicks: audio.SilenceTicks + silence.SilenceTicks}
 	}

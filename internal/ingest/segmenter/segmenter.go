@@ -287,6 +287,12 @@ func (s *Segmenter) Flush() error {
 	return &media.NoVideoError{}
 }
 
+// FlushInterrupted is Flush for a stream that has failed. Its audio ends so that a reconnect can continue it.
+func (s *Segmenter) FlushInterrupted() error {
+	s.output.isInterrupted = true
+	return s.Flush()
+}
+
 func (s *Segmenter) getOpenFrames() []queuedFrame { return s.video.frames[s.openIndex:s.plannedCount] }
 
 // checkQueueLimits bounds the memory of a stream whose timestamps advance too slowly for its data.

@@ -1,0 +1,67 @@
+package segmenter_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// cutShortBroadcast returns the audio of 30 frames whose PTS follow their DTS by delay. Their input audio starts
+// audioStart after the first picture, and ends audioEnd after the last.
+func cutShortBroadcast(t *testing.T, previous *segmenter.Previous, delay, audioStart, audioEnd int64) (audio []media.Sample, endTicks int64) {
+	const frameCount = 30
+	s, err := segmenter.New(segmenter.Options{
+		FindPrevious: func() (segmenter.Previous, bool) {
+			if previous == nil {
+				return segmenter.Previous{}, false
+			}
+			return *previous, true
+		},
+		OnSegment: func(segment segmenter.Segment) error {
+			stream, err := mpegts.Demux(segment.Data)
+			audio, endTicks = append(audio, stream.Audio...), segment.Info.StartTicks+media.ConvertToTicks(segment.Info.Duration)
+			return err
+		},
+	})
+	require.NoError(t, err)
+	audioPTS := second + delay + audioStart
+	writeAudioUntil := func(pts int64) {
+		for ; audioPTS < min(pts, second+delay+frameCount*frameTicks+audioEnd); audioPTS += mpegtstest.AudioFrameTicks {
+			require.NoError(t, s.WriteAudio(mpegtstest.NewAudioFrame(t, audioPTS, 20)))
+		}
+	}
+	for index := range int64(frameCount) {
+		dts := second + index*frameTicks
+		require.NoError(t, s.WriteVideo(mpegtstest.NewVideoFrame(dts+delay, dts, index == 0, 20)))
+		writeAudioUntil(dts)
+	}
+	writeAudioUntil(3 * second)
+	require.NoError(t, s.FlushInterrupted())
+	return audio, endTicks
+}
+
+// Chromium discards the video up to the next keyframe if an audio frame starts before its predecessor, or over two frames after it.
+// See journal/bugs/audio-step-at-a-reconnect.md.
+func TestAudioHasNoStepAtAReconnect(t *testing.T) {
+	const step = mpegtstest.AudioFrameTicks * 2 / 7
+	for _, delay := range []int64{0, 2 * frameTicks} {
+		for audioEnd := int64(-12 * step); audioEnd <= 4*step; audioEnd += step {
+			for audioStart := int64(-12 * step); audioStart <= 12*step; audioStart += step {
+				before, endTicks := cutShortBroadcast(t, nil, delay, audioEnd/3, audioEnd)
+				after, _ := cutShortBroadcast(t, &segmenter.Previous{EndTicks: endTicks}, delay, audioStart, 0)
+				joined := slices.Concat(before, after)
+				for index, frame := range joined[1:] {
+					distance := frame.PTS - joined[index].PTS
+					require.True(t, distance > 0 && distance <= 2*mpegtstest.AudioFrameTicks,
+						"audio frame %d of %d is %d ticks after its predecessor, with delay %d, audioEnd %d and audioStart %d", index+1, len(before), distance, delay, audioEnd, audioStart)
+				}
+			}
+		}
+	}
+}
