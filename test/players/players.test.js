@@ -137,7 +137,7 @@ const cases = {
     return {checksTone: true};
   },
 
-  /** The broadcaster's encoder skips 3 frames of each GOP, at changing positions. */
+  /** The broadcaster's encoder skips 3 frames of each GOP, at changing positions, or 1 to 3 audio frames every 10 s. */
   async 'dropped-frames'({joinAudience}) {
     await joinAudience();
     return {};
@@ -248,6 +248,7 @@ const matrix = [
   ['waiting', 60, fastWorkers, {joinsEarly: true}], ['long-reconnect', 60, fastWorkers],
   ['worker-killed', 60, slowWorkers], ['audio-appears', 60, fastWorkers, {protocol: 'http', audioFilter: 'aresample=44100', usesEdge: true}],
   ['dropped-frames', 57, fastWorkers, {videoFilter: "select='not(between(mod(n,60)-mod(7*floor(n/60),45),3,5))'"}],
+  ['dropped-frames', 60, fastWorkers, {audioFilter: "asetnsamples=1024,aselect='not(between(mod(n,450),100,100+mod(floor(n/450),3)))'", suffix: '-audio'}],
   ['dropped-last-frames', 53, fastWorkers, {videoFilter: "select='lt(mod(n,23),20)'"}],
   ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0', suffix: '-open'}],
   ['recovery-points', 60, fastWorkers, {x264Parameters: 'intra-refresh=1', suffix: '-refresh'}],

@@ -61,6 +61,20 @@ type FilledAudio struct {
 // at a gap in either track. It keeps the frames of that configuration, whose PTS must increase, and
 // inserts silence into each gap that is longer than MaxAudioGap.
 func FillAudio(frames []media.Sample, config AudioConfig, startPTS, endPTS int64) FilledAudio {
+	return fillGaps(frames, config, startPTS, endPTS, MaxAudioGap)
+}
+
+// FillLostFrames is FillAudio, but replaces even a single lost frame before another one. If an audio frame of
+// MPEG-TS starts over two frames after its predecessor, Chromium discards the video up to the next keyframe.
+func FillLostFrames(frames []media.Sample, config AudioConfig, startPTS, endPTS int64) FilledAudio {
+	maxGap := int64(MaxAudioGap)
+	if len(frames) > 0 {
+		maxGap = min(maxGap, GetAudioTicks(frames[0].Data)*7/8) // RTMP rounds to milliseconds.
+	}
+	return fillGaps(frames, config, startPTS, endPTS, maxGap)
+}
+
+func fillGaps(frames []media.Sample, config AudioConfig, startPTS, endPTS, maxGap int64) FilledAudio {
 	result := FilledAudio{Frames: make([]media.Sample, 0, len(frames)), EndPTS: startPTS}
 	appendSilence := func(endPTS int64) {
 		data, _ := config.AppendFrame(nil, getSilentBlocks()[config.channelConfig])
@@ -77,7 +91,7 @@ func FillAudio(frames []media.Sample, config AudioConfig, startPTS, endPTS int64
 		if header.Config != config {
 			continue
 		}
-		if frame.PTS-result.EndPTS > MaxAudioGap {
+		if frame.PTS-result.EndPTS > maxGap {
 			appendSilence(frame.PTS)
 		}
 		result.Frames, result.EndPTS = append(result.Frames, frame), frame.PTS+header.ConvertSamples(header.SampleCount)

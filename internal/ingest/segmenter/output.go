@@ -202,22 +202,15 @@ func (o *outputState) fillAudio(frames, lookahead []media.Sample, startPTS, endP
 	if o.format.AudioCodec == "" {
 		o.audioEnd = startPTS
 	}
-	// At a reconnect, each broadcast's audio covers exactly the time of its pictures. If a frame starts before its predecessor,
-	// or over two frames after it, Chromium discards the video up to the next keyframe.
-	isFirst := o.index == 0 && o.hasPrevious
-	if isFirst {
+	switch {
+	case o.index == 0 && o.hasPrevious: // The predecessor's audio covers the time before the first picture; see aac.FillLostFrames.
 		o.lastAudioPTS = startPTS - 1
+	case o.format.AudioCodec == "" && len(frames) > 0 && frames[0].PTS-startPTS <= aac.MaxAudioGap:
+		o.audioEnd = max(startPTS, frames[0].PTS)
 	}
 	frames, silenceTicks := o.converter.ConvertFrames(removeLateFrames(frames, o.lastAudioPTS), lookahead, o.audioConfig)
-	audio = aac.FillAudio(removeLateFrames(frames, o.lastAudioPTS), o.audioConfig, o.audioEnd, endPTS)
+	audio = aac.FillLostFrames(removeLateFrames(frames, o.lastAudioPTS), o.audioConfig, o.audioEnd, endPTS)
 	audio.SilenceTicks += silenceTicks
-	if isFirst {
-		silence := aac.FillAudio(nil, o.audioConfig, 0, 0)
-		for pts := audio.Frames[0].PTS - silence.EndPTS; pts >= startPTS; pts -= silence.EndPTS {
-			audio.Frames = slices.Insert(audio.Frames, 0, media.Sample{PTS: pts, DTS: pts, Data: silence.Frames[0].Data})
-			audio.SilenceTicks += silence.SilenceTicks
-		}
-	}
 	// After a clean end, only a gap of over two frames is filled. It would split the buffer of Chromium's native player.
 	maxGap := 2 * aac.GetAudioTicks(audio.Frames[len(audio.Frames)-1].Data)
 	if o.isInterrupted {

@@ -65,3 +65,29 @@ func TestAudioHasNoStepAtAReconnect(t *testing.T) {
 		}
 	}
 }
+
+func TestLostAudioFramesLeaveNoStep(t *testing.T) {
+	const frameCount = 270
+	for lostCount := int64(1); lostCount <= 6; lostCount++ {
+		for firstLost := int64(180); firstLost < 195; firstLost++ { // The first segment ends at 188.
+			checked, audioIndex := newCheckedSegmenter(t), int64(0)
+			for index := range int64(frameCount) {
+				require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(index*frameTicks, index*frameTicks, index%60 == 0, 20)))
+				for ; audioIndex*mpegtstest.AudioFrameTicks < (index+1)*frameTicks; audioIndex++ {
+					if pts := audioIndex * mpegtstest.AudioFrameTicks / 90 * 90; audioIndex < firstLost || audioIndex >= firstLost+lostCount {
+						require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, 20)))
+					}
+				}
+			}
+			require.NoError(t, checked.Flush())
+			var audio []media.Sample
+			for _, stream := range checked.streams {
+				audio = append(audio, stream.Audio...)
+			}
+			require.Len(t, audio, int(audioIndex), "frames after the loss of %d from index %d", lostCount, firstLost)
+			for index, frame := range audio[1:] {
+				require.InDelta(t, mpegtstest.AudioFrameTicks, frame.PTS-audio[index].PTS, mpegtstest.AudioFrameTicks/2)
+			}
+		}
+	}
+}
