@@ -1,0 +1,25 @@
+# A small step in the audio froze the picture for a GOP
+
+- **Found by** the runs of release 0.4.0, in which Shaka stalled for up to 9 s after a reconnect, and traced by a developer, a model. The lost frames were found by looking for the same cause elsewhere.
+- **Symptom.** In Shaka and Chromium's native player, the picture stands still until the next keyframe while the sound plays: 2 s on the source, 4 s on a rendition. The buffer shows no hole, and no `waiting` event fires.
+- **Cause.** Both give MPEG-TS to one buffer for both tracks. If an audio frame starts before its predecessor, or over two frames after it, Media Source Extensions wait for a keyframe in every track.
+  Shaka does not reset its parser at a discontinuity whose timestamps continue, as ours do.
+
+| Step | Why | Fix |
+| --- | --- | --- |
+| Backward, at a reconnect | The new stream's audio starts up to a frame before its first picture. It was cut where a predecessor without B-frames ends, 67 ms too early. | It is cut at the first picture. |
+| Forward, at a reconnect | A killed stream's audio could end two frames before its video. | An interrupted stream gets silence up to its end. |
+| Forward, at lost frames | Gaps of up to 100 ms were left to players. | Silence replaces even one frame (`aac.FillLostFrames`). |
+
+- **Runs.** The segments of a broadcast with B-frames and many reconnects were saved, and played in Shaka as a finished playlist. The three joins with a backward step were those at which it froze.
+
+| | Before | After |
+| --- | --- | --- |
+| Joins at which Shaka froze, on the source and a rendition | 5 of 16 | 0 of 26 |
+| Stalls of Shaka and the native player in `dropped-frames-gop60-audio`, one run each | 5.4 to 11.5 s | None |
+
+- **Failed.** Silence up to the end of every stream changed valid files, which two tests refuse. After a clean end, a gap of two frames therefore stays.
+- **Cost.** A broadcast that continues another loses the sound before its first picture, usually one frame. That was already so without B-frames.
+- **Open.** A numbered segment that `push` did not cut keeps a gap of up to 100 ms. Its repair must give the same bytes on every server, also during an upgrade, or a retry gets 409.
+  A successor with fewer B-frames than its predecessor can still start too early, since the log does not say where the audio ends.
+- **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestLostAudioFramesLeaveNoStep`, and the player case above. `TestNumberedSegmentGetsSilenceForALostAudioFrame` is expected to fail.
