@@ -19,3 +19,5 @@
   A [shorter timeout in HAProxy](balancer-paused-server.md) had caused regressions, and 2 s would still exceed the limit.
 - **Fix.** `master.m3u8` now refers to `source/bN-filled.m3u8`, so no player switches from `source/filled.m3u8`, whose hold is 2.5 s. The variant keeps 7 s, for the table's reason, and a failure still adds to that.
 - **Tests.** `TestHeldSourceIsTimelyAfterAFailedUpload` and `TestHeldSourceIsTimelyBehindABalancer` now pass, as does `TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload`.
+- **Why the renditions' 10 s stay.** `TestRenditionResumesAtItsDeadlineAfterALongAbsence` asks for 7 s. A player that polls every 4 s can miss an entry just before its listing at 3.7 s, and gets it at 7.7 s, so 7 s stall it without any gap.
+  [Waiting for a late entry](players-without-parts-stall.md) does not lower the worst case of 9.5 s either: a reload that waits for the next entry also withholds the one that it had missed. This is calculated; no player was run.

@@ -4,8 +4,16 @@ Found by the cases `*-low` of `test/players/players.test.js`, which expect these
 
 | Player | Symptom | Cause |
 | --- | --- | --- |
-| video.js 8.24.1 | Plays about half of each GOP, and stalls. | Its buffer keeps only the first two parts after a keyframe; probably its transmuxer needs a keyframe for each append. No request tells it from hls.js. `llhls: false` makes it ignore parts. |
+| video.js 8.24.1 | Plays about half of each GOP, and stalls. | By its source, mux.js puts the previous append before one without a keyframe. From a GOP's third part on that has no keyframe either, and the DTS goes backward. No request tells it from hls.js. `llhls: false` makes it ignore parts. |
 | FFmpeg, mpv, GStreamer | Joining at the first segment, they stall once for 2 to 5 s, and `hlsdemux2` never starts. Later joins play. | The playlist answers with one entry, because viewers of parts would otherwise wait 8 s longer. |
 | Shaka | With a test ladder of under 300 kbit/s, it sinks to the lowest variant on loopback. With a source of 3 Mbit/s it did not. That failed `owner-killed-gop60-low` once, which does not expect it. | Not traced. |
 | Shaka | Froze once for 1.5 s at a fallback to a source with B-frames. Ten such fallbacks at 720p did not repeat it. | Not traced. |
-| Shaka | After an absence of 18 s it reported errors 1003 and 3014. That run was the only one, and the machine later stalled. | Not traced. |
+| Shaka | Reports the critical error 1003 during an absence of 18 s, and plays on. | Its request for the hinted part times out twice. Any status would be an error too, and HLS requires the hint. |
+| Shaka | One of two viewers then failed with "not in DTS sequence" (3014), at a switch between two variants that both listed the source. | It appended a segment's first parts again. A part of the old variant had arrived after the switch, so probably Shaka reset its parser for that one instead. The small test ladder makes it switch often. |
+
+Playlists that would hide the parts from video.js were considered, by reading the players' sources, and not built:
+
+| Idea | Why not |
+| --- | --- |
+| An unknown attribute with U+2028, at which its parser's pattern for `EXT-X-PART` fails | It relies on an accident, and could break players that cannot be tested here, such as Apple's. |
+| Another unused PPS in each part, so that mux.js finds no append to repeat | It changes the bytes of every low-latency stream, and the first PPS is the one in a player's initialization segment. |

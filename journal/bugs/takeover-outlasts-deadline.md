@@ -13,3 +13,5 @@
 - **Recurrence.** That test still stalled viewers in 7 of 141 runs. In the two that were traced, a bundle ended 3.7 to 4.2 s after the save, just after the failure. The takeover's three round trips of 0.9 s then ended 7.4 to 7.8 s after the save.
   The claim's commit now returns the shard's head, and the log is read meanwhile, so a failover takes one round trip and a handover two. The test then passed 200 of 200 runs.
   `TestFailoverTakesOneRoundTrip` and `TestSuccessorFindsACommitBetweenItsReadAndItsClaim` cover it.
+- **Why the rest stays open.** `TestTakeoverThatOutlastsTheDeadlinesLeavesTheLowestRendition` needs a crash while every call to etcd takes 2.3 s. The successor can then accept nothing until over 7.5 s after a save,
+  and promise 3 allows no deadline beyond 8 s. Only a result that is committed before the crash, or a later deadline, would avoid the gap.

@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // See journal/bugs/long-audio-frames-get-silence.md.
@@ -34,6 +35,23 @@ func TestAudioMayStartOneLongFrameAfterTheVideo(t *testing.T) {
 	}
 	require.NoError(t, inspect(audioFrameTicks-1))
 	require.ErrorIs(t, inspect(audioFrameTicks+aac.MaxAudioGap+1), mpegts.ErrIrregular)
+}
+
+// See journal/bugs/audio-step-at-a-reconnect.md.
+func TestNumberedSegmentGetsSilenceForALostAudioFrame(t *testing.T) {
+	knownbug.ExpectFailure(t, "the segment needs a repair", func(t *testing.T) {
+		const second = media.TicksPerSecond
+		stream := mpegts.Stream{Layout: mpegts.NewLayout(0, true)}
+		for dts := int64(0); dts < 4*second; dts += second / 30 {
+			stream.Video = append(stream.Video, mpegtstest.NewVideoFrame(dts, dts, dts == 0, 10))
+		}
+		for pts := int64(0); pts < 4*second; pts += mpegtstest.AudioFrameTicks {
+			stream.Audio = append(stream.Audio, mpegtstest.NewAudioFrame(t, pts, 10))
+		}
+		stream.Audio = slices.Delete(stream.Audio, 100, 102)
+		_, err := mpegts.InspectUpload(mpegts.Mux(nil, stream), 4*time.Second)
+		require.ErrorIs(t, err, mpegts.ErrIrregular, "the segment needs a repair")
+	})
 }
 
 func TestRepairConvertsAudioInAnotherFormat(t *testing.T) {
