@@ -96,7 +96,10 @@ func (s *Service) waitForListedIndex(ctx context.Context, item *catalog.Item) (*
 		if err != nil {
 			return nil, err
 		}
-		if x.Recording = x.SelectListed(); x.GetNextSequence() > x.FirstSequence {
+		if x.item.State != catalog.StateReady { // The catalog's pages are final, although it has no EndSequence.
+			x.Recording = x.SelectListed()
+		}
+		if x.GetNextSequence() > x.FirstSequence {
 			return x, nil
 		} else if !monotonic.Sleep(ctx, pollInterval) {
 			return nil, fmt.Errorf("recording %s has no stored segment yet", item.ID)
