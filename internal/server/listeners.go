@@ -33,7 +33,7 @@ const (
 
 // listen opens every configured listener, so that a taken port fails the start at once.
 func (s *server) listen() error {
-	publicTLS := s.tls.public
+	publicTLS := s.newPacedTLSConfig(classifyHandshake)
 	publicHandler := s.newPublicHandler()
 	if s.config.TLS.IsEnabled() {
 		publicHandler = requireTLS(publicHandler)
@@ -47,7 +47,7 @@ func (s *server) listen() error {
 		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(publicHandler))))),
 		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newViewerHandler()))))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
-		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
+		s.serveRTMP("rtmps", addresses.RTMPS, s.newPacedTLSConfig(classifyRTMPSHandshake)),
 		s.serveSRT("srt", addresses.SRT, srt.Listen),
 		s.serveSRT("encrypted_srt", addresses.EncryptedSRT, srt.ListenEncrypted),
 	)

@@ -74,11 +74,6 @@ func (s *server) buildAdmission() (err error) {
 	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(c.connections/2))))
 	s.pacer, s.steering = admission.NewPacer(s.environment.Machine.GetCores()), admission.NewSteering()
 	s.pacer.SetIdleWaiter(s.environment.WaitForIdleProcessor)
-	if s.tls.public != nil { // The hook runs before the key exchange and the signature. Peers are never delayed.
-		s.tls.public.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, s.pacer.WaitForCore(hello.Context(), classifyHandshake(hello))
-		}
-	}
 	s.admission, err = admission.NewController(admission.Options{
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
 		EstimateUsage: func(live admission.LiveChannel) admission.Usage {
@@ -91,6 +86,22 @@ func (s *server) buildAdmission() (err error) {
 		},
 	})
 	return err
+}
+
+// newPacedTLSConfig returns the public configuration, or nil without one. Its handshakes wait for a core before the key
+// exchange and the signature. Peers are never delayed.
+func (s *server) newPacedTLSConfig(classify func(*tls.ClientHelloInfo) admission.Class) *tls.Config {
+	paced := s.tls.public.Clone()
+	if paced != nil {
+		paced.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, s.pacer.WaitForCore(hello.Context(), classify(hello))
+		}
+	}
+	return paced
+}
+
+func classifyRTMPSHandshake(*tls.ClientHelloInfo) admission.Class {
+	return admission.ClassRTMPSHandshake
 }
 
 func classifyHandshake(hello *tls.ClientHelloInfo) admission.Class {

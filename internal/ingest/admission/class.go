@@ -58,6 +58,8 @@ const (
 	ClassArchive
 	// ClassHandshake is the TLS handshake of a publisher, a viewer or an operator.
 	ClassHandshake
+	// ClassRTMPSHandshake is that of a client that can only be a publisher, so viewers cannot use up its share.
+	ClassRTMPSHandshake
 	// ClassWorkerHandshake is that of a worker. Its share gives the workers of a failed server one connection each, for the lowest rendition.
 	ClassWorkerHandshake
 	classViewer
@@ -99,6 +101,7 @@ type classPolicy struct {
 var classPolicies = [classCount]classPolicy{
 	ClassSource:          {level: levelSource, cost: transferCost},
 	ClassHandshake:       {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
+	ClassRTMPSHandshake:  {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
 	ClassWorker:          {level: levelLowest, cost: transferCost},
 	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelJoin, timeout: timing.Failure / 2},
 	ClassAdmin:           {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus},

@@ -72,7 +72,7 @@ func TestRequestsStartInTheOrderOfTheirClasses(t *testing.T) {
 }
 
 func TestFloodGetsOnlyItsGuaranteedShareBeforeTheHigherRenditions(t *testing.T) {
-	for _, class := range []Class{classViewer, classReload, ClassHandshake, ClassWorkerHandshake, ClassAdmin, ClassJoin} {
+	for _, class := range []Class{classViewer, classReload, ClassHandshake, ClassRTMPSHandshake, ClassWorkerHandshake, ClassAdmin, ClassJoin} {
 		runBusyServer(t, func(t *testing.T, s *busyServer) {
 			guaranteedCount := int(classPolicies[class].share * float64(4*time.Second/classPolicies[class].cost))
 			s.sendRequests(class, guaranteedCount+100)
@@ -135,6 +135,19 @@ func TestHotChannelGetsHalfOfTheBurstBeforeTheHigherRenditions(t *testing.T) {
 			require.LessOrEqual(t, int(startedCount.Load()), guaranteedCount)
 		}
 		require.EqualValues(t, guaranteedCount, startedCount.Load())
+	})
+}
+
+func TestViewersDoNotUseTheHandshakeShareOfRTMPS(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		const guaranteedCount, countPerRound = 200, int(roundTime / handshakeCost)
+		s.sendRequests(ClassHandshake, 5000)
+		s.sendRequests(ClassRTMPSHandshake, guaranteedCount)
+		var started []Class
+		for range 2 * guaranteedCount / countPerRound {
+			started = append(started, s.runRound()...)
+		}
+		require.Equal(t, slices.Repeat([]Class{ClassRTMPSHandshake}, guaranteedCount), started[guaranteedCount:])
 	})
 }
 
