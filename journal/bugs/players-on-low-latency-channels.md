@@ -9,7 +9,7 @@ Found by the cases `*-low` of `test/players/players.test.js`, which expect these
 | Shaka | With a test ladder of under 300 kbit/s, it sinks to the lowest variant on loopback. With a source of 3 Mbit/s it did not. That failed `owner-killed-gop60-low` once, which does not expect it. | Not traced. |
 | Shaka | Froze once for 1.5 s at a fallback to a source with B-frames. Ten such fallbacks at 720p did not repeat it. | Not traced. |
 | Shaka | Reports the critical error 1003 during an absence of 18 s, and plays on. | Its request for the hinted part times out twice. Any status would be an error too, and HLS requires the hint. |
-| Shaka | One of two viewers then failed with "not in DTS sequence" (3014), at a switch between two variants that both listed the source. | It appended a segment's first parts again. A part of the old variant had arrived after the switch, so probably Shaka reset its parser for that one instead. The small test ladder makes it switch often. |
+| Shaka | Three of four viewers in two runs then failed for good with "not in DTS sequence" (3014), while the workers were paused. Each had just switched between two variants that both listed the source. | At a switch it appends the open segment's first parts again. Probably Chromium's parser still holds later frames, which only a new picture size flushes. Variants that share a shed fallback would then fail too; that was not run. The small test ladder makes it switch often. |
 
 Playlists that would hide the parts from video.js were considered, by reading the players' sources, and not built:
 
