@@ -5,4 +5,4 @@
 - **Cause.** Each was written for a few thousand entries.
 - **Fix.** Indexes where a request names its entry; otherwise the loop holds no lock for long, and takes at most half a core.
 - **Cost.** Such a loop takes twice as long.
-- **Tests.** `TestLongReadLetsTheMirrorAdvance`, `TestRevocationVisitsNoOtherToken`, `TestSnapshotDecodesOnlyChangedRecords`, `TestDeletedChannelsShareOneReadOfTheRegistry`, `TestServerWithoutTheArchiveSamplesALargeCatalogRarely`, `TestUnreadBackupsAreBounded`, `TestOutageWithManyChannelsHasBoundedGoroutinesAndRequests`, `TestApproversAreIndexedAndForgotten`, `TestFloodsOfReadsLeaveTheShareOfAdminWrites`, `TestAdminRequestsAreClassifiedByTheirCredential`.
+- **Tests.** `TestLongReadLetsTheMirrorAdvance`, `TestRevocationVisitsNoOtherToken`, `TestSnapshotDecodesOnlyChangedRecords`, `TestDeletedChannelsShareOneReadOfTheRegistry`, `TestServerWithoutTheArchiveSamplesALargeCatalogRarely`, `TestUnreadBackupsAreBounded`, `TestLargeBodiesShareABudgetThatSmallOnesDoNotNeed`, `TestOutageWithManyChannelsHasBoundedGoroutinesAndRequests`, `TestApproversAreIndexedAndForgotten`, `TestFloodsOfReadsLeaveTheShareOfAdminWrites`, `TestAdminRequestsAreClassifiedByTheirCredential`.

@@ -73,6 +73,7 @@ type Handler struct {
 	runListing      func(context.Context, func()) error
 	listingBytes    *semaphore.Weighted
 	maxListingBytes int64
+	bulkBytes       *semaphore.Weighted
 	backupSlots     *semaphore.Weighted
 }
 
@@ -85,7 +86,7 @@ func NewHandler(options Options) (*Handler, error) {
 		registry: options.Registry, describer: options.Describer, collectRuns: options.CollectRuns, ladder: options.Ladder, logger: options.Logger,
 		derivePassphrase: options.DerivePassphrase, lenders: options.Lenders, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
 		runListing: options.RunListing, listingBytes: semaphore.NewWeighted(options.MaxListingBytes), maxListingBytes: options.MaxListingBytes,
-		backupSlots: semaphore.NewWeighted(maxBackupCount),
+		backupSlots: semaphore.NewWeighted(maxBackupCount), bulkBytes: semaphore.NewWeighted(maxBulkBytes),
 	}, nil
 }
 
@@ -141,6 +142,11 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 			if err := validateQuery(r, writeParameters[pattern]); err != nil {
 				WriteError(w, err)
 				return
+			}
+			if r.ContentLength < 0 || r.ContentLength > maxBodySize {
+				budgeted := &budgetedBody{ReadCloser: r.Body, budget: h.bulkBytes}
+				r.Body = budgeted
+				defer budgeted.releaseBytes()
 			}
 			status, body, err := serve(r)
 			if versioned, hasVersion := body.(versionedBody); hasVersion {
