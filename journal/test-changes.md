@@ -573,7 +573,7 @@ Its viewers now stall through HTTP/2's flow control, and it runs alone. It also 
 | --- | --- |
 | `TestSnapshotReplacesTheMirror` | It gave one key two values at one revision, which no store does. Each entry now has its own revision; the assertions are the same. |
 | `TestDirectoryRequestCostsNothingPerOfflineChannel` | No longer an expected failure, with the same limits. It measures the process, so it runs alone and collects garbage first. |
-| `TestWatchReadsALargeSnapshotInPages` | No longer an expected failure, and stricter: ten reads instead of two. |
+| `TestWatchReadsALargeSnapshotInPages` | No longer an expected failure, and stricter: five reads instead of two. |
 | `TestBackupBesideAFailedShardRevealsNoBannedClip` | No longer an expected failure. It also checks that another channel's clip is restored, and the operator's remedy. |
 | `TestBackupWithoutOriginsOpensNoLaterChannelOfTheName` | No longer an expected failure. It also requires the refusal's advice. |
 | Two tests of viewer counts | They read through the index, because `VisitChannels` is deleted. |

@@ -15,7 +15,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/batch"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
@@ -115,19 +114,14 @@ func (c *Catalog) decodeEntry(entry kv.Entry) (id recording.ID, _ *Item) {
 
 func (c *Catalog) decodeSnapshot(entries []kv.Entry) (map[recording.ID]*Item, map[listKey][]*Item) {
 	items, lists := make(map[recording.ID]*Item, len(entries)), map[listKey][]*Item{}
-	var throttle monotonic.Throttle
 	for _, entry := range entries {
-		throttle.CountStep()
 		if id, item := c.decodeEntry(entry); item != nil {
 			key := item.getListKey()
 			items[id], lists[key] = item, append(lists[key], item)
 		}
 	}
 	for _, list := range lists {
-		slices.SortFunc(list, func(a, b *Item) int {
-			throttle.CountStep()
-			return a.compareCursor(b.GetCursor())
-		})
+		slices.SortFunc(list, func(a, b *Item) int { return a.compareCursor(b.GetCursor()) })
 	}
 	return items, lists
 }

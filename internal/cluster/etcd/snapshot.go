@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// pageKeyCount keys take a member about 10 ms.
-	pageKeyCount = 5000
+	// pageKeyCount keys take a member 20 to 60 ms. A restarted server indexes its own member meanwhile, which delays each round trip.
+	pageKeyCount = 10_000
 	// pageDelay after each page lets a member with one core finish its other work.
 	pageDelay = 5 * time.Millisecond
 )

@@ -128,7 +128,7 @@ func TestSnapshotOfPagesHasOneRevision(t *testing.T) {
 
 // Each commit writes one value to keys of the first and the last page.
 func TestWatchOfPagesSeesWholeCommits(t *testing.T) {
-	const keyCount, commitsAfterSnapshot = 10 * pageKeyCount, 5
+	const keyCount, commitsAfterSnapshot = 5 * pageKeyCount, 5
 	specs := createSpecs(t, 1)
 	startServers(t, specs)
 	store := startClient(t, specs[0].Members)
