@@ -104,6 +104,7 @@ test-faults-short:
 test-faults: SEED = 1
 test-faults:
 	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
+	go test ./internal/ingest -count 1 -timeout 1h -default-srt-callers
 	go test ./internal/cluster/etcd -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
 	sync
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)

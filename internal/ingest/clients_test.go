@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"io"
 	"net/http"
 	"net/url"
@@ -54,11 +55,15 @@ func dialPOST(t testing.TB, server *testServer) streamClient {
 	}
 }
 
-// newSRTConfig describes a caller that neither disconnects nor discards packets when the machine pauses.
+var usesDefaultSRTCallers = flag.Bool("default-srt-callers", false, "SRT callers keep their timeouts and discard late packets, which needs an idle machine")
+
+// newSRTConfig describes a caller that by default neither disconnects nor discards packets when the machine pauses.
 func newSRTConfig(streamID string, latency time.Duration) gosrt.Config {
 	config := gosrt.DefaultConfig()
 	config.StreamId, config.Latency = streamID, latency
-	config.ConnectionTimeout, config.PeerIdleTimeout, config.SendDropDelay = waitTimeout, waitTimeout, waitTimeout
+	if !*usesDefaultSRTCallers {
+		config.ConnectionTimeout, config.PeerIdleTimeout, config.SendDropDelay = waitTimeout, waitTimeout, waitTimeout
+	}
 	return config
 }
 

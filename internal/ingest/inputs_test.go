@@ -276,8 +276,13 @@ func TestRTMPTimestampsWrap(t *testing.T) {
 	}
 }
 
-// srtPauseOptions keep libsrt from discarding packets, or giving up its handshake, when the machine pauses.
-const srtPauseOptions = "snddropdelay=-1&connect_timeout=30000"
+// formatSRTOptions is newSRTConfig for libsrt.
+func formatSRTOptions() string {
+	if *usesDefaultSRTCallers {
+		return "linger=2"
+	}
+	return "linger=2&snddropdelay=-1&connect_timeout=30000"
+}
 
 // getFFmpegOutput returns the arguments with which FFmpeg publishes to the server.
 func (s *testServer) getFFmpegOutput(protocol, key string) []string {
@@ -286,7 +291,7 @@ func (s *testServer) getFFmpegOutput(protocol, key string) []string {
 		"rtmp":   {"-f", "flv", "rtmp://" + s.rtmpAddress + "/live/" + key},
 		"rtmps":  {"-f", "flv", "-tls_verify", "0", "rtmps://" + s.rtmpsAddress + "/live/" + key},
 		// Without linger, libsrt discards the packets that it has not sent when FFmpeg exits.
-		"srt": {"-f", "mpegts", "srt://" + s.srtAddress + "?linger=2&" + srtPauseOptions + "&streamid=" + key},
+		"srt": {"-f", "mpegts", "srt://" + s.srtAddress + "?" + formatSRTOptions() + "&streamid=" + key},
 	}[protocol]
 }
 

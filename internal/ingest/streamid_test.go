@@ -19,7 +19,7 @@ import (
 // runFFmpegPublisher sends one second of video to output, in which RTMP, SRT and KEY stand for the server's
 // addresses and the stream key. It returns FFmpeg's diagnostics.
 func runFFmpegPublisher(t *testing.T, server *testServer, output string) (string, error) {
-	output = strings.NewReplacer("RTMP", "-f flv rtmp://"+server.rtmpAddress, "SRT", "-f mpegts srt://"+server.srtAddress+"?linger=2&"+srtPauseOptions, "KEY", streamKey).Replace(output)
+	output = strings.NewReplacer("RTMP", "-f flv rtmp://"+server.rtmpAddress, "SRT", "-f mpegts srt://"+server.srtAddress+"?"+formatSRTOptions(), "KEY", streamKey).Replace(output)
 	arguments := strings.Fields("-v error -t 1 -f lavfi -i testsrc2=size=64x64 -c:v libx264 " + output)
 	diagnostics, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), arguments...).CombinedOutput()
 	return string(diagnostics), err
