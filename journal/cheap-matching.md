@@ -86,4 +86,4 @@ Starting at once on the first slot gained more (0.933 against 0.931, and 511 gap
 - **The same GOPs at a loss.** Their end takes one core 2 s to decode, so no retry fits in a bundle's last seconds ([the bug](bugs/lowest-rendition-after-worker-loss.md)).
 - **A loss destroys the work in progress,** which is about 4 s of the lost workers' capacity. The share counts it as achievable: 2 points for half of the workers in a run of 110 s.
 - `lowest-only`, where the survivors can only just decode, has 3.3 gaps per run instead of 1.5 (32 seeds), nearly all in the first 5 s. Its cost of decoding is learned too low; why it got worse was not found.
-- `short-jobs` with `encode_noise=0.7` has 0.16 transitions per minute instead of 0.15, and over 0.2 with about one seed in six. Ignoring a noisy pool's deepest dips raised its share from 0.915 to 0.940.
+- `short-jobs` with `encode_noise=0.7` has 0.16 transitions per minute instead of 0.15, and over 0.2 with about one seed in six. [That was fixed later](restored-checks.md#the-noisy-pool). Ignoring a noisy pool's deepest dips raised its share from 0.915 to 0.940.

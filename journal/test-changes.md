@@ -577,3 +577,8 @@ Its viewers now stall through HTTP/2's flow control, and it runs alone. It also 
 | `TestBackupBesideAFailedShardRevealsNoBannedClip` | No longer an expected failure. It also checks that another channel's clip is restored, and the operator's remedy. |
 | `TestBackupWithoutOriginsOpensNoLaterChannelOfTheName` | No longer an expected failure. It also requires the refusal's advice. |
 | Two tests of viewer counts | They read through the index, because `VisitChannels` is deleted. |
+
+## Restored checks
+
+[Their own file](restored-checks.md) has a row for each. Its author, a model that had written none of them, also read the changes of the audit's `end-tag` and `date` and of the checker's parts under "Playlists that avoid freezes".
+Judged from the diffs, both follow their new contracts and excuse nothing further.

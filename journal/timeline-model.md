@@ -50,7 +50,7 @@ So the jump is followed, and `TestForwardJumpOfOneTrackKeepsTheSoundWithItsPictu
 ## A jump of the video alone next to a gap
 
 Seven of 100 seeds left the sound 0.2 to 1.9 s off, beyond a margin of 0.2 s in one of the test's two assertions; the other allowed 2.1 s. In each, the video's clock alone jumped by over 10 s next to a gap.
-Only the arrival dates that frame, and MPEG-TS delivers a frame when the next one starts, so a late frame equals one after a longer gap. The margin is now that gap's length, as the manual says.
+Only the arrival dates that frame, and MPEG-TS delivers a frame when the next one starts, so a late frame equals one after a longer gap. `TestVideoJumpNextToAGapKeepsTheSoundWithItsPicture` keeps the margin, and is expected to fail.
 
 ## A test that requires the input's frames
 

@@ -13,4 +13,4 @@
 | 24 of 1 slot, 150 seeds; 1 of 8 slots, 100 seeds | 0 | 0 | 0 |
 
 - **Cost.** `capacity_share` changed by -0.0002 to +0.001 in those pools. The five runs with two workers are not traced.
-- **Test.** `TestSlowStreamInASmallPoolReleasesItsLowestRendition`.
+- **Test.** `TestSlowStreamInASmallPoolReleasesItsLowestRendition`. The virtual cold start then passed 260 of 260 runs.
