@@ -20,7 +20,7 @@ All runs were on 2 to 4 cores of a 32-core VM, whose other cores and ext4 disk w
 | `object_missing` of a part | 24 s from the upload's start | 24 s from the first listing, also for segments. That is stricter than the original. | A new self-check at 23.9 s |
 | A dropped, timely part result | No rule | `coverage.rendition_parts_dropped`; see below. | It found [a bug](bugs/handover-drops-part-results.md). `TestLowLatencyViewersDoNotStallWhenWorkersFail` requires 0 in CI: 28 of 28, and about 14 before. |
 | `TestRandomPublishersStayInSync` | A wider margin from seed 20 on | One margin for all seeds. Seeds 20 to 99 of the failing case are an expected failure. | Of 500 seeds, others fail too, in at least five cases, all with a clock jump of one track: next to a gap, or of 10.3 to 11.4 s. Not fixed; [the first is undecidable](timeline-model.md). |
-| SRT callers | They discard no late packets. | `make test-faults` also runs the package with default callers. CI keeps the tolerant ones. | INGEST |
+| SRT callers | They discard no late packets. | `make test-faults` also runs the package with default callers. CI keeps the tolerant ones. | All 140 tests passed once with them. |
 | `TestAcknowledgedPacketsReachALateReader` | It failed 1 of 940 runs with stalls. | Unchanged, and **not traced**. | 1,600 of 1,600 with one or three stops of 0.7 to 2.2 s |
 | `TestPausedOriginCostsABlockingReloadOneTimeout`, the successions | They fail at stalls of 1 and 2 s. | Unchanged. Such a stall exceeds the timeouts that they test. | The first passed 30 of 30 beside two busy processes on its 2 cores. Stalls were not tried again. |
 | `TestDividedPoolLeavesADegradedPath`, `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` | One run instead of 10 and 8 | `make test-virtual` runs each 10 times. | 20 of 20 each |
@@ -35,7 +35,7 @@ The runs also traced [an intermittent failure](bugs/slow-stream-keeps-the-lowest
 
 ## What made fdatasync slow
 
-A probe synced 64 bytes ten times a second for 50 minutes. The three slowest syncs, of 167 to 230 ms, all coincided with the writeback of 0.5 to 2.5 GB; the usual one took under 15 ms.
+A probe synced 64 bytes ten times a second for 70 minutes. The five slowest syncs, of 142 to 230 ms, all coincided with the writeback of 0.5 to 2.5 GB; the usual one took under 15 ms.
 This VM keeps dirty pages for 10 minutes, so a build's output is written in the middle of a later test. `sync` took 1.3 s and moves that ahead of the test.
 **The earlier 2.8 s did not recur,** even when 2 GB were written at once (89 ms). The host's disk was probably slower then, and `sync` cannot prevent that. A run that fails so shows it in its log.
 Repeating such a run was rejected: that could hide a loss.
