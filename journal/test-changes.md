@@ -549,6 +549,7 @@ Former expected failures, changed by their fixes' author. No second reader has s
 | Test | Change |
 | --- | --- |
 | The audit's rules `end-tag` and `date` | **A new contract**, for [a fix](bugs/newest-playlist-skips-last-entry.md). The renditions' playlists without a window ID must be complete at the first end tag, have their own within 8 s unless a broadcast has begun, and end together and for good. Their dates may jump after an ended broadcast. The other playlists have the old rules. |
+| `TestAPIListingTimesAndNewWindows` | The same contract: it requires the renditions' end tag exactly 4 s after the deadline. |
 | The checker's rules for parts | **A new contract.** `source/filled.m3u8` may lack [exactly the newest part](bugs/hlsjs-stops-before-a-short-part.md) of an open segment, and must not go backward. `index.m3u8` has the old rules. |
 | `TestSourceListsAShortLastPartWithItsPredecessor`, and its expected failure | One test of `filled.m3u8`, with a short last part after any number of parts. The guess from the previous segment, which it tested, is deleted. |
 | `TestShortSegmentsStallNoViewerAtAGap` | Stricter: it must pass, for nine durations, three patterns of gaps, and the source too. |

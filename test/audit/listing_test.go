@@ -39,6 +39,9 @@ func TestAPIListingTimesAndNewWindows(t *testing.T) {
 		assert.WithinRange(t, time.Now(), start.Add(test.expectedDelay), savedBy.Add(test.expectedDelay+commitAllowance))
 		assert.Equal(t, test.expectedReason, lowest.Entries[0].GapReason)
 		waitUntil(t, time.Until(savedBy.Add(resultTimeout+commitAllowance)), "the source ends", func() bool { return c.getSourcePlaylist(t, 0).IsEnded })
+		const endDelay = resultTimeout + 4*time.Second
+		assert.True(t, c.fetchPlaylist(t, 1, fmt.Sprint("160p30/index.m3u8?_HLS_msn=", sequence+1), false).IsEnded)
+		assert.WithinRange(t, time.Now(), start.Add(endDelay), savedBy.Add(endDelay+commitAllowance), "the renditions end 4 s after the deadline")
 		for level, name := range renditions {
 			p := c.fetchPlaylist(t, level%3, name+"/filled.m3u8", true)
 			assert.Equal(t, []any{sequence, 1, true}, []any{p.FirstSequence, len(p.Entries), p.IsEnded}, name)
