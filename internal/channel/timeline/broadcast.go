@@ -50,7 +50,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		return Receipt{}, c.proposeRefusal(source.Index), ErrPrerollExpired
 	case c.extendsOutdatedGOP(&source, now):
 		return Receipt{}, nil, ErrPrerollExpired
-	case c.waitsForEndTag(&source):
+	case c.waitsForEndTag(&source, now):
 		return Receipt{}, nil, ErrSealing
 	}
 	if isRetry, err := c.checkParts(&source); isRetry || err != nil {

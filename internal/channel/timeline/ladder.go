@@ -3,6 +3,7 @@ package timeline
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -41,10 +42,14 @@ func (c *Channel) getNextLadder(source *Source) *media.NamedLadder {
 	return source.NextLadder
 }
 
-// waitsForEndTag reports whether source starts a broadcast with other variants while the last entries of an ended one are open.
-// It would otherwise continue that window. A standby from before the end does, since it is there to keep the viewers.
-func (c *Channel) waitsForEndTag(source *Source) bool {
-	if !c.isEnded || c.hasEndTag() || source.Broadcast == c.broadcast.name || c.getNextLadder(source).HasVariantsOf(c.GetNamedLadder()) {
+// waitsForEndTag reports whether source starts a broadcast while the last entries of an ended one are open, and either has other variants
+// or finds them open only because of an outage. It would otherwise continue that window. A standby from before the end does, since it is there to keep the viewers.
+func (c *Channel) waitsForEndTag(source *Source, now time.Duration) bool {
+	if !c.isEnded || c.hasEndTag() || source.Broadcast == c.broadcast.name {
+		return false
+	}
+	last := c.segments[len(c.segments)-1]
+	if now < max(c.getDeadline(last), last.savedAt+MaxResultTimeout) && c.getNextLadder(source).HasVariantsOf(c.GetNamedLadder()) {
 		return false
 	}
 	standby := c.findStandby(source.Broadcast)

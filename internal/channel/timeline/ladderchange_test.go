@@ -133,3 +133,20 @@ func TestSessionWithUnknownFieldsIsRead(t *testing.T) {
 type messageFunc func(*wire.Codec)
 
 func (f messageFunc) CodeFields(codec *wire.Codec) { f(codec) }
+
+func TestBroadcastAfterAnOutageDoesNotContinueAnEndedWindow(t *testing.T) {
+	for _, absence := range []time.Duration{2 * time.Second, time.Minute} {
+		o := newOwner(t)
+		o.save(o.newSource("a", 0), 4)
+		savedAt, firstWindow := o.now, o.GetWindowID()
+		o.endByPublisher("a")
+		o.now += absence
+		o.Recover(o.now, true, func(int64) (time.Duration, bool) { return savedAt, absence < time.Minute })
+		next := o.newSource("b", 0)
+		if _, err := o.upload(next, 4); err != nil {
+			require.ErrorIs(t, err, ErrSealing)
+			o.save(next, 4)
+		}
+		require.Equal(t, absence < time.Minute, o.GetWindowID() == firstWindow, "absence %v", absence)
+	}
+}
