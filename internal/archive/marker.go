@@ -23,6 +23,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/spool"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/batch"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -32,7 +33,9 @@ const (
 	// markerRecordKey holds a markerRecord. Servers below markerRecordVersion never read it.
 	markerRecordKey     = "v1/bucket"
 	markerRecordVersion = 5
-	markerContent       = "Sparecast writes to and purges this archive only while this file exists.\n"
+	// markerUseKey is empty, and is written between the creation of an item and its first file.
+	markerUseKey  = "v1/bucket-use"
+	markerContent = "Sparecast writes to and purges this archive only while this file exists.\n"
 	// sampleItemCount of the newest items that are not in the spool decide whether a location without the marker is the cluster's archive.
 	sampleItemCount = 9
 	// resampleDelayPerItem keeps a server without its archive from visiting a large catalog for each write.
@@ -70,10 +73,46 @@ type markerState struct {
 	resampleAt time.Duration
 	// verifiedKey is the marker that this process has last found, or nil.
 	verifiedKey atomic.Pointer[string]
+
+	pins *batch.Group[struct{}, struct{}]
+	// pinnedKey is the cluster's marker as of the latest pinMarker, or nil.
+	pinnedKey atomic.Pointer[string]
 }
 
-func newMarkerState(store kv.Store, items *catalog.Catalog, url string) *markerState {
-	return &markerState{store: store, catalog: items, url: url, candidateKey: ".sparecast-" + rand.Text()[:12]}
+func newMarkerState(ctx context.Context, store kv.Store, items *catalog.Catalog, url string) *markerState {
+	m := &markerState{store: store, catalog: items, url: url, candidateKey: ".sparecast-" + rand.Text()[:12]}
+	// The operations never overlap, so pinnedKey follows the record's order.
+	m.pins = batch.NewGroup(0, 2*timing.Failover, func([]struct{}) ([]struct{}, error) {
+		ctx, cancel := context.WithTimeout(ctx, timing.Failover)
+		defer cancel()
+		if _, _, err := store.Commit(ctx, kv.Transaction{Puts: []kv.Entry{{Key: markerUseKey}}}); err != nil {
+			return nil, err
+		}
+		record, _, err := m.readRecord(ctx)
+		if err == nil && record.key != "" {
+			m.pinnedKey.Store(&record.key)
+		}
+		return make([]struct{}, 1), err
+	})
+	return m
+}
+
+// readRecord also returns the revision of the record's last change, or 0.
+func (m *markerState) readRecord(ctx context.Context) (record markerRecord, revision int64, err error) {
+	entry, _, err := m.store.Get(ctx, markerRecordKey)
+	if err == nil && entry.Revision != 0 {
+		err = wire.Decode(entry.Value, wire.LatestVersion, &record)
+	}
+	return record, entry.Revision, err
+}
+
+// pinMarker must follow the creation of an item, and precede its first file. Only an empty catalog lets a server with another
+// archive.url replace the marker. That server either sees the item, or its commit fails, or this one sees the new marker.
+func (s *storage) pinMarker(ctx context.Context) (err error) {
+	if s.bucket != nil {
+		_, err = s.marker.pins.Do(ctx, struct{}{})
+	}
+	return err
 }
 
 // verifyArchive returns nil if this server's bucket is the cluster's archive, or if neither has one. It reads the
@@ -93,10 +132,10 @@ func (s *storage) verifyArchive(ctx context.Context) error {
 
 func (s *storage) findMarker(ctx context.Context) error {
 	for {
-		entry, _, err := s.marker.store.Get(ctx, markerRecordKey)
-		var record markerRecord
-		if err == nil && entry.Revision != 0 {
-			err = wire.Decode(entry.Value, wire.LatestVersion, &record)
+		record, revision, err := s.marker.readRecord(ctx)
+		var use kv.Entry
+		if err == nil && s.bucket != nil && s.marker.verifiedKey.Load() == nil {
+			use, _, err = s.marker.store.Get(ctx, markerUseKey)
 		}
 		switch {
 		case err != nil:
@@ -111,8 +150,12 @@ func (s *storage) findMarker(ctx context.Context) error {
 			return err
 		}
 		if found := (markerRecord{key, s.marker.url}); found != record && s.marker.verifiedKey.Load() == nil {
+			conditions := []kv.Condition{{Key: markerRecordKey, Revision: revision}}
+			if record.key != "" && key != record.key {
+				conditions = append(conditions, kv.Condition{Key: markerUseKey, Revision: use.Revision})
+			}
 			results, _, err := s.marker.store.Commit(ctx, kv.Transaction{
-				Conditions: []kv.Condition{{Key: markerRecordKey, Revision: entry.Revision}},
+				Conditions: conditions,
 				Puts:       []kv.Entry{{Key: markerRecordKey, Value: wire.Append(nil, markerRecordVersion, &found)}},
 			})
 			if err != nil {
@@ -247,10 +290,10 @@ func (s *storage) sampleFiles(ctx context.Context, items []*catalog.Item, format
 	return archivedCount, missingCount, nil
 }
 
-// confirmMarker is verifyArchive for each write. Once that has succeeded, it only notices an unmounted directory.
+// confirmMarker is verifyArchive for each write. Once that has succeeded, it only notices an unmounted directory, and what pinMarker has seen.
 func (s *storage) confirmMarker(ctx context.Context) error {
 	key := s.marker.verifiedKey.Load()
-	if key == nil {
+	if pinnedKey := s.marker.pinnedKey.Load(); key == nil || pinnedKey != nil && *pinnedKey != *key {
 		return s.verifyArchive(ctx)
 	} else if !s.bucket.IsDirectory() {
 		return nil

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -177,4 +178,40 @@ func TestRecordingThatWaitsForTheFirstMarkerDoesNotPreventIt(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.catalog.CreateItem(t.Context(), catalog.Item{ID: 1, Kind: catalog.KindRecording, State: catalog.StateWriting, ChannelName: "news", FirstRevision: 5}))
 	require.NoError(t, f.startStorage(f.directory).verifyArchive(t.Context()))
+}
+
+// startRecording creates an item as the owner of its channel does, with s as its storage.
+func (f *fixture) startRecording(s *storage) {
+	r := &recorder{Service: &Service{options: f.options, catalog: f.catalog, storage: s}, ctx: f.t.Context(), item: catalog.Item{ID: 1, ChannelName: "news"}}
+	require.NoError(f.t, r.createItem())
+}
+
+func TestFirstRecordingAvoidsTheArchiveThatWasJustReplaced(t *testing.T) {
+	f := newFixture(t)
+	former := f.startStorage(f.directory)
+	require.NoError(t, former.verifyArchive(t.Context()))
+	require.NoError(t, f.startStorage(t.TempDir()).verifyArchive(t.Context()))
+	f.startRecording(former)
+	require.Error(t, former.putFile(t.Context(), testKey, []byte("segment"), putMode{}), "the fixture's spool has no room")
+	require.NoFileExists(t, filepath.Join(f.directory, testKey))
+}
+
+// hookedBucket calls beforePut before each Put.
+type hookedBucket struct {
+	bucket.Bucket
+	beforePut func()
+}
+
+func (b hookedBucket) Put(ctx context.Context, key string, chunks ...[]byte) error {
+	b.beforePut()
+	return b.Bucket.Put(ctx, key, chunks...)
+}
+
+func TestRecordingThatStartsDuringAChangeOfTheURLKeepsItsArchive(t *testing.T) {
+	f := newFixture(t)
+	former, changed := f.startStorage(f.directory), f.startStorage(t.TempDir())
+	require.NoError(t, former.verifyArchive(t.Context()))
+	changed.bucket = hookedBucket{changed.bucket, func() { f.startRecording(former) }} // The catalog was found empty.
+	require.Error(t, changed.verifyArchive(t.Context()))
+	require.NoError(t, former.verifyArchive(t.Context()))
 }

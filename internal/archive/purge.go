@@ -3,7 +3,9 @@ package archive
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +23,10 @@ const (
 	// PurgeDelay is how long the files of a deleted item stay.
 	PurgeDelay = 24 * time.Hour
 	// purgeTimeout bounds one attempt at one item. The next continues with the remaining files.
-	purgeTimeout         = 10 * timing.Housekeeping
-	parallelPurges       = 8
+	purgeTimeout   = 10 * timing.Housekeeping
+	parallelPurges = 8
+	// maxPurgeFailures ends a pass, so an archive that refuses every deletion gets few requests.
+	maxPurgeFailures     = 8 * parallelPurges
 	maxRecordingDuration = recording.MaxLength * media.MaxSegmentDuration
 )
 
@@ -86,14 +90,37 @@ func (s *Service) purgeItems(ctx context.Context, now wallclock.Reading) error {
 		item.State = catalog.StatePurging
 		return isChanged
 	}), due...), s.catalog.Confirm(ctx))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelPurges)
-	for _, id := range due {
-		if item := s.catalog.FindItem(id); item != nil && item.State == catalog.StatePurging && ctx.Err() == nil {
-			group.Go(func() error { return s.purgeItem(ctx, item) })
+	return errors.Join(err, s.purgeMarkedItems(ctx, due))
+}
+
+// purgeMarkedItems continues after an error, since one item may be locked. Those that have failed before come last, in
+// random order. It returns the first error.
+func (s *Service) purgeMarkedItems(ctx context.Context, ids []recording.ID) error {
+	var untried, failed []recording.ID
+	for _, id := range ids {
+		if _, hasFailed := s.failedPurgeIDs.Load(id); hasFailed {
+			failed = append(failed, id)
+		} else {
+			untried = append(untried, id)
 		}
 	}
-	return errors.Join(err, group.Wait())
+	rand.Shuffle(len(failed), func(a, b int) { failed[a], failed[b] = failed[b], failed[a] })
+	var group errgroup.Group
+	var failureCount atomic.Int64
+	group.SetLimit(parallelPurges)
+	for _, id := range append(untried, failed...) {
+		if item := s.catalog.FindItem(id); item != nil && item.State == catalog.StatePurging && ctx.Err() == nil && failureCount.Load() < maxPurgeFailures {
+			group.Go(func() error {
+				err := s.purgeItem(ctx, item)
+				if s.failedPurgeIDs.Delete(id); err != nil {
+					s.failedPurgeIDs.Store(id, nil)
+					failureCount.Add(1)
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // isDue reports whether an item's files are to be deleted at now.

@@ -209,6 +209,9 @@ func (r *recorder) createItem() error {
 	if err == nil {
 		err = r.replaceEmptyItems(formerItems)
 	}
+	if err == nil {
+		err = r.storage.pinMarker(r.ctx)
+	}
 	r.isCreated = err == nil
 	return err
 }

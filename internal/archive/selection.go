@@ -78,6 +78,8 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 	item.WrittenAt = s.options.Clock.Read(ctx).Latest
 	if err := s.catalog.CreateItem(ctx, *item); err != nil {
 		return err
+	} else if err := s.storage.pinMarker(ctx); err != nil {
+		return err
 	} else if err := validate(); err != nil {
 		return err
 	}

@@ -114,6 +114,7 @@ type Service struct {
 	recordingCount atomic.Int64
 	offeredPages   sync.Map // The *pageCopy values of this server's recorders, by checksum.
 	emptiedIDs     sync.Map // Of the purging items whose files this process has deleted from the bucket.
+	failedPurgeIDs sync.Map // Of the purging items whose latest attempt has failed.
 }
 
 // New returns a service that does nothing until Run.

@@ -55,8 +55,9 @@ type storage struct {
 }
 
 func newStorage(options Options, items *catalog.Catalog, metrics *metrics) *storage {
-	s := &storage{bucket: options.Bucket, spool: options.Spool, marker: newMarkerState(options.Store, items, options.BucketURL), metrics: metrics, logger: options.Logger}
+	s := &storage{bucket: options.Bucket, spool: options.Spool, metrics: metrics, logger: options.Logger}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.marker = newMarkerState(s.ctx, options.Store, items, options.BucketURL)
 	return s
 }
 

@@ -54,7 +54,8 @@ func (c *Clock) RegisterPeerRoutes(router httpapi.Router) {
 	getWallClock.Handle(router, func(context.Context, struct{}) (int64, error) { return c.readLocal().UnixNano(), nil })
 }
 
-// Read returns the lower and the upper median of this server's and its neighbors' clocks.
+// Read returns the lower and the upper median of this server's and its neighbors' clocks. If no neighbor answers, their
+// earlier median stands in for them.
 func (c *Clock) Read(ctx context.Context) Reading {
 	ctx, cancel := context.WithTimeout(ctx, timing.Report)
 	defer cancel()
@@ -69,8 +70,12 @@ func (c *Clock) Read(ctx context.Context) Reading {
 	}
 	group.Wait()
 	times = append(slices.DeleteFunc(times, func(t int64) bool { return t == 0 }), c.readLocal().UnixNano())
+	isConfirmed := len(times) > 1
+	if !isConfirmed {
+		times = append(times, c.GetTime().UnixNano())
+	}
 	slices.Sort(times)
-	return Reading{Earliest: times[(len(times)-1)/2], Latest: times[len(times)/2], IsConfirmed: len(times) > 1}
+	return Reading{Earliest: times[(len(times)-1)/2], Latest: times[len(times)/2], IsConfirmed: isConfirmed}
 }
 
 // GetTime returns the local time without blocking, or the neighbors' if the two differ. It has no monotonic reading.
