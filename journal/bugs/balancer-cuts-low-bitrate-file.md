@@ -21,4 +21,6 @@ The smaller buffer would slow distant publishers, so a balancer must be within a
 
 The first version stopped at an eighth of the buffer, and failed its test once: on loopback the kernel joins the packets into one, whose memory counts until its last byte is read.
 
+**Result.** On real processes, a file of two hours at 90 kbit/s was cut off after 135 s before the fix. With it, the upload still ran when it was stopped, after 170 s and 290 s.
+
 **Tests.** `TestBalancerKeepsAStreamWhoseServerReadsSlowly`, `TestUnreadStreamIsReceivedUpToTheLimitAndKeepsItsOrder`.
