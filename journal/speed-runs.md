@@ -53,7 +53,8 @@ The machine was busy with other tests, and its calibration varied by a fifth. Ce
 | Every 2 s | 74, 79, 84 | 54, 82, 70 |
 | Every 4 s | 66, 84 | 92, 82 (and one segment missed 360p30 and 480p30) |
 
-The ranges overlap, but the median with 2 s GOPs is 11% lower. **That is not cleared:** it needs a quiet machine and the method of `docs/capacity.md`.
+The ranges overlap, but the median with 2 s GOPs is 11% lower. A quiet machine did not confirm that. With `-load 1.15 -duration 76s` and 2 s GOPs, alternately, useful work was 79.6, 85.1 and 73.1% of the capacity on e2371330, and 82.1, 107.7 and 84.6% on d445b9bb.
+The calibration varied from 11.4 to 14.6 channels, which explains the value above 100%, and would hide a small difference. No run had a violation.
 The simulator does not show it. With the same pool and 64 seeds, `capacity_share` went from 0.974 to 0.978, and from 0.976 to 0.971 with `encode_noise=0.1`.
 
 ## Upgrade

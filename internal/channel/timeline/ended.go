@@ -62,10 +62,18 @@ func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 	c.setLadder(ladder)
 }
 
+// getEndedListingDuration keeps the last parts readable for minListingDuration, since only their window can find them.
+func (c *Channel) getEndedListingDuration() time.Duration {
+	if c.hadParts {
+		return minListingDuration + MaxResultTimeout
+	}
+	return endedListingDuration
+}
+
 // proposeWindowDrops removes the ended windows whose time has passed. After an outage or a takeover, viewers get reloadGrace.
 func (c *Channel) proposeWindowDrops(records []Record, now time.Duration) []Record {
 	for _, ended := range c.endedWindows {
-		dropAt := ended.activeAt + endedListingDuration
+		dropAt := ended.activeAt + ended.getEndedListingDuration()
 		if ended.isOnlyContinued {
 			dropAt += minListingDuration
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -35,4 +36,27 @@ func TestEndedWindowOutlivesItsSuccessor(t *testing.T) {
 	require.Nil(t, o.FindWindow(id))
 	require.Nil(t, o.follower.FindWindow(id))
 	require.Greater(t, o.FindOldestRevision(o.revision), first.Object.Revision)
+}
+
+// A part's URL names its window, unlike a segment's, so it ends with that window.
+func TestLastPartsOfABroadcastAreReadableForAsLongAsOthers(t *testing.T) {
+	for _, hasSuccessor := range []bool{false, true} {
+		o := newOwner(t)
+		o.openStream("a", channel.LatencyLow)
+		o.save(o.newPartSource("a", 0, 8), 4)
+		id := o.GetWindowID()
+		o.endByPublisher("a")
+		for !o.hasEndTag() {
+			o.advance(commitInterval)
+		}
+		if hasSuccessor {
+			o.save(o.newSource("b", 0), 4)
+		}
+		o.advance(minListingDuration)
+		require.NotNil(t, o.FindWindow(id))
+		_, err := o.FindWindow(id).FindPart(SourceIndex, PartPosition{Index: 7})
+		require.NoError(t, err)
+		o.advance(2 * minListingDuration)
+		require.True(t, o.FindWindow(id) == nil || o.IsOffline())
+	}
 }

@@ -44,7 +44,7 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 	}
 	if c.hasEndTag() && !c.hasRequestRecord && len(complete) > 0 {
 		removalCount = 0
-		if c.hasReached(c.activeAt+endedListingDuration, now) { // An outage also restarts this period.
+		if c.hasReached(c.activeAt+c.getEndedListingDuration(), now) { // An outage also restarts this period.
 			removalCount = len(complete)
 		}
 	}
