@@ -12,6 +12,14 @@ The aim is that 300,000 channels, of which 3,000 are live, and 2.4 million recor
 | etcd's `RangeStream` | Its chunks grow to the request limit of 16 MiB, it has no pause, and it cannot carry the condition that detects a recovery. Not run. |
 | **Pages at the current revision, beside the watch** | Chosen. The member narrows each range to its first 10,000 keys. A member of release 0.4 gives the same answer, with the count's cost. |
 
+One of three one-core servers was restarted beside 2.4 million recordings and 48 live channels, one run each. No source was late in any.
+
+| Build | Until it lists recordings | Slowest source |
+| --- | --- | --- |
+| Pages of 2,000 keys | Over 65 s; 116 s in a run without sources | 1.0 s |
+| Without [etcd's busy loop](bugs/large-database-never-restarts.md), pages of 5,000 | 70 s; over 68 s | 1.5 s |
+| **Pages of 10,000, decoded without pauses** | About 53 s | 2.1 s, at the crash |
+
 ## Lists
 
 | Option | Result |
