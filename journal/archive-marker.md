@@ -13,7 +13,7 @@
 
 - No marker is recorded, and most of the nine newest ready items that are not in the spool have their first page in the bucket. That recognizes an archive of 0.4.0. A recorded marker [is never created again](bugs/moved-marker-is-created-again.md). One page would not do: 0.4.0 may have left some beneath the mount point.
 - No marker is recorded, and none of those items lacks its page.
-- The catalog is empty, and the process has just started with another `archive.url` than the recorded one. Only a process that has never found a marker may do that, so two URLs do not alternate during a rolling restart.
+- The catalog is empty, and the process has just started with another `archive.url` than the recorded one. Only a process that has never found a marker may do that, so two URLs do not alternate during a rolling restart. A first item [prevents or notices it](bugs/first-recording-in-replaced-archive.md).
 
 Status 403 [counts as an absence](bugs/denied-absent-key-stops-archive.md) here. Otherwise the server spools, and the status names the file, which an operator may create to accept the location.
 
