@@ -26,6 +26,19 @@ func (s *Service) admitBroadcast(ctx context.Context, p publisher, isStream bool
 	return nil
 }
 
+func (s *Service) admitResumption(ctx context.Context, p publisher, u *upload, segmentSize int) error {
+	if s.options.AdmitResumption == nil {
+		return nil
+	}
+	if u.isChunk() {
+		segmentSize = -1
+	}
+	if err := s.options.AdmitResumption(ctx, p.channel, u.source.Broadcast, u.source.Index, segmentSize); err != nil {
+		return &statusError{http.StatusServiceUnavailable, err}
+	}
+	return nil
+}
+
 // reauthenticate checks that the publisher's stream key still belongs to the same channel, which has been enabled ever since.
 func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
 	current, err := s.options.Registry.FindChannel(ctx, p.channel.Name)

@@ -87,6 +87,8 @@ type Options struct {
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
 	// isStream is set if the broadcast depends on one connection to this server. segmentSize is -1 if unknown.
 	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
+	// AdmitResumption, if set, does the same for each numbered segment above index 0, whose broadcast may have timed out.
+	AdmitResumption func(ctx context.Context, target channel.Channel, broadcast string, index int64, segmentSize int) error
 	// GetRevision, if set, returns the newest revision of the store that this server knows.
 	GetRevision func() int64
 	// AdvanceRevision, if set, returns a revision above all that were committed before the call.

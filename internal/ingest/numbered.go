@@ -87,6 +87,8 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		if verdict, err = s.checkTurn(r, p.channel.ID, &u); err != nil {
 			return err
 		}
+	} else if err := s.admitResumption(context.WithoutCancel(r.Context()), p, &u, int(r.ContentLength)); err != nil {
+		return err
 	}
 	// A complete upload is saved even if its client has left, as FFmpeg's muxers do.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTimeout+commitTimeout)

@@ -33,7 +33,7 @@ type partReader struct {
 func (s *server) buildIngest() (err error) {
 	hedges := s.newHedgeFilter()
 	s.ingest, err = ingest.New(ingest.Options{
-		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
+		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast, AdmitResumption: s.admitResumption,
 		DerivePassphrase: s.deriveSRTPassphrase, GetLatencyMode: s.getLatencyMode, PartReader: partReader{s.router, s.replica},
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
@@ -69,8 +69,6 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 		return cluster.ErrCutOff
 	case s.registry.IsLive(target.ID):
 		return nil
-	case segmentSize < 0:
-		segmentSize = defaultSegmentSize
 	}
 	if target.PredecessorID != 0 { // Its end must precede this start among the events of their name.
 		if err := s.router.EndDeletedBroadcast(ctx, target.PredecessorID); err != nil {
@@ -78,10 +76,27 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 		}
 	}
 	// Only the owner knows of a broadcast that has just been admitted, so it decides for both servers.
-	return s.router.AdmitBroadcast(ctx, admission.Request{
+	return s.router.AdmitBroadcast(ctx, s.newAdmissionRequest(target, segmentSize))
+}
+
+// admitResumption treats a broadcast that has timed out as a new one, because others may have been admitted in its capacity.
+func (s *server) admitResumption(ctx context.Context, target channel.Channel, broadcast string, index int64, segmentSize int) error {
+	if s.registry.IsLive(target.ID) {
+		return nil
+	}
+	request := s.newAdmissionRequest(target, segmentSize)
+	request.Broadcast, request.Index = broadcast, index
+	return s.router.AdmitBroadcast(ctx, request)
+}
+
+func (s *server) newAdmissionRequest(target channel.Channel, segmentSize int) admission.Request {
+	if segmentSize < 0 {
+		segmentSize = defaultSegmentSize
+	}
+	return admission.Request{
 		Channel: target.ID, Priority: target.Priority, SegmentSize: segmentSize, IngestRefusal: s.admission.GetIngestRefusal(target.Priority),
 		HasLowLatency: cmp.Or(target.LatencyMode, s.getLatencyMode()) == channel.LatencyLow,
-	})
+	}
 }
 
 func (s *server) serveRTMP(name, address string, tlsConfig *tls.Config) error {

@@ -1,12 +1,17 @@
 package shard
 
 import (
+	"context"
+
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
 // AdmitBroadcast decides whether a broadcast may start. A live channel is never refused: its
 // publisher is reconnecting, and adds no load.
-func (m *Manager) AdmitBroadcast(request admission.Request) error {
+func (m *Manager) AdmitBroadcast(ctx context.Context, request admission.Request) error {
+	if request.Index > 0 {
+		return m.admitResumption(ctx, request)
+	}
 	s, err := m.lockShard(request.Channel)
 	if err != nil {
 		return err
@@ -15,6 +20,20 @@ func (m *Manager) AdmitBroadcast(request admission.Request) error {
 	isLive := state != nil && state.log.IsLive()
 	s.mutex.Unlock()
 	if isLive || m.options.Admission == nil {
+		return nil
+	}
+	return m.options.Admission.Admit(m.options.Now(), request)
+}
+
+// admitResumption lets a retry or a wrong index pass, since AppendSource has a final answer for them.
+func (m *Manager) admitResumption(ctx context.Context, request admission.Request) error {
+	s, state, err := m.lockChannel(ctx, request.Channel, m.lockShard)
+	if err != nil {
+		return err
+	}
+	isResumption := state != nil && state.log.IsResumedBy(request.Broadcast, request.Index)
+	s.mutex.Unlock()
+	if !isResumption || m.options.Admission == nil {
 		return nil
 	}
 	return m.options.Admission.Admit(m.options.Now(), request)

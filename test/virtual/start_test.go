@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 // A proxy holds the first segment of an abandoned broadcast while its successor starts.
@@ -66,4 +67,34 @@ func TestFirstSegmentThatIsOvertakenDuringItsUploadMayBeRetried(t *testing.T) {
 		defer response.Body.Close()
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	})
+}
+
+// See journal/bugs/resumed-broadcast-bypasses-admission.md.
+func TestBroadcastThatResumesAfterItsTimeoutNeedsAdmission(t *testing.T) {
+	t.Parallel()
+	for name, idleTime := range map[string]time.Duration{"listed": 35 * time.Second, "evicted": 5 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{Configure: func(c *config.Config) { c.Limits.Channels = 1 }}, func(t *testing.T, c *Cluster) {
+				uploadSegment := func(name, streamKey, broadcast string, index int) int {
+					return sendIngestRequest(c, http.MethodPut, fmt.Sprintf("%s/%s/%d?duration=4&source=1080p60", name, broadcast, index), streamKey)
+				}
+				streamKey := createChannel(c, "news")
+				for index := range 3 {
+					require.Equal(t, http.StatusCreated, uploadSegment("news", streamKey, "first", index))
+					time.Sleep(4 * time.Second)
+				}
+				time.Sleep(idleTime)
+				for index := range 30 { // They fill every server.
+					name := fmt.Sprintf("other-%d", index)
+					uploadSegment(name, createChannel(c, name), "first", 0)
+				}
+				require.Equal(t, http.StatusServiceUnavailable, uploadSegment("news", streamKey, "first", 3))
+				require.Equal(t, http.StatusConflict, uploadSegment("news", streamKey, "first", 5))
+				require.Equal(t, http.StatusConflict, uploadSegment("news", streamKey, "second", 3))
+				time.Sleep(time.Minute) // The others time out.
+				require.Equal(t, http.StatusCreated, uploadSegment("news", streamKey, "first", 3))
+			})
+		})
+	}
 }

@@ -146,13 +146,21 @@ func (c *Channel) selectOutputs(record *sourceRecord, ladder media.Ladder, selec
 	}
 }
 
+// IsResumedBy reports whether a segment with index would continue the named broadcast after its timeout.
+func (c *Channel) IsResumedBy(name string, index int64) bool {
+	return c.isEnded && name == c.broadcast.name && !c.isClosed(name) && index >= c.broadcast.nextIndex && index <= c.getMaxIndex()
+}
+
+// getMaxIndex returns the highest index that the current broadcast may send next.
+func (c *Channel) getMaxIndex() int64 { return max(c.broadcast.nextIndex, c.refusedIndex+1) }
+
 // checkSession refuses a source whose session may not publish now, or that skips an index.
 func (c *Channel) checkSession(source *Source, now time.Duration) error {
 	isCurrent := source.Broadcast == c.broadcast.name
 	switch {
 	case c.isClosed(source.Broadcast), source.HasSession && source.Epoch != c.GetEpoch(source.Broadcast):
 		return fmt.Errorf("broadcast %q: %w", source.Broadcast, ErrBroadcastClosed)
-	case isCurrent && source.Index > max(c.broadcast.nextIndex, c.refusedIndex+1):
+	case isCurrent && source.Index > c.getMaxIndex():
 		return &IndexConflictError{Index: source.Index, ExpectedIndex: c.broadcast.nextIndex}
 	case isCurrent:
 		return nil

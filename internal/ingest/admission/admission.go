@@ -41,6 +41,9 @@ type Request struct {
 	HasLowLatency bool `json:",omitempty"`
 	// IngestRefusal, if set, is why the receiving server has no room.
 	IngestRefusal string `json:",omitempty"`
+	// Broadcast and Index are set for a segment above index 0, which can resume a broadcast that has timed out.
+	Broadcast string `json:",omitempty"`
+	Index     int64  `json:",omitempty"`
 }
 
 // LiveChannel is a live channel of the owned shards.

@@ -43,8 +43,8 @@ var (
 	admitBroadcast = procedure[admission.Request, empty]{
 		"admit-broadcast", failoverTimeout,
 		func(request admission.Request) channel.ID { return request.Channel },
-		func(_ context.Context, m *shard.Manager, request admission.Request) (empty, error) {
-			return empty{}, m.AdmitBroadcast(request)
+		func(ctx context.Context, m *shard.Manager, request admission.Request) (empty, error) {
+			return empty{}, m.AdmitBroadcast(ctx, request)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
