@@ -64,4 +64,4 @@ From `sim` at scale 0.2, or on pools of 3 to 12 workers.
 - **Keyframes 4 s apart.** One-slot workers then take two or three parts each, and each decodes from the keyframe. A longer extension would avoid that, at up to 2 s more delay.
 - **No queue.** In a full pool, streams use 0.90 to 0.96 of the slots. The rest is too small for a stream, or is the margin without which parts are late.
 
-Between unprotected channels, a lowest stream precedes a lowest whole job whatever their ranks, because a job carries no rank.
+Between unprotected channels, a lowest stream precedes a lowest whole job whatever their ranks, because a job carries no rank ([open bug](bugs/lowest-stream-precedes-lowest-job.md)).
