@@ -48,7 +48,7 @@ Classes that anyone can send have a guaranteed share at their rank, and otherwis
 
 **One signal:** the age of the oldest waiting request, plus the write latency. It rises while nothing completes. It counts after 0.75 s, or after 2 s if the sources are aligned.
 
-**Shedding in the servers' unit.** The limit is a share of the sheddable objects and bytes, and falls in proportion to the delay. Measured spare CPU time raises it again without a hold.
+**Shedding in the servers' unit.** The limit is a share of the sheddable objects and bytes, and falls in proportion to the delay. Measured spare CPU time raises it again without a hold, [as far as it reaches](bugs/constant-cpu-shortage-flaps-ladder.md).
 
 **Only the shard gives up a job,** and only one that the line has passed. Its entry is a missed one, listed when it is due. It cannot count as shed: a worker may have had the job, and the checker rightly refuses that.
 

@@ -583,3 +583,7 @@ Its viewers now stall through HTTP/2's flow control, and it runs alone. It also 
 
 [Their own file](restored-checks.md) has a row for each. Its author, a model that had written none of them, also read the changes of the audit's `end-tag` and `date` and of the checker's parts under "Playlists that avoid freezes".
 Judged from the diffs, both follow their new contracts and excuse nothing further.
+
+## A lowered CPU quota
+
+`TestMeterFollowsAQuotaThatIsSetAfterTheStart` compares a whole `Load`, and now also expects its new field `RevokedShare`.

@@ -33,19 +33,19 @@ const (
 
 // listen opens every configured listener, so that a taken port fails the start at once.
 func (s *server) listen() error {
-	publicTLS := s.newPacedTLSConfig(classifyHandshake)
+	publicTLS, viewerTLS := s.newPacedTLSConfig(classifyHandshake), s.newPacedTLSConfig(classifyViewerHandshake)
 	publicHandler := s.newPublicHandler()
 	if s.config.TLS.IsEnabled() {
 		publicHandler = requireTLS(publicHandler)
 	} else {
-		publicTLS = nil // The certificate is for RTMPS only.
+		publicTLS, viewerTLS = nil, nil // The certificate is for RTMPS only.
 	}
 	addresses := s.config.Listen
 	streams := &streamQuota{limit: 3 * s.capacity.heapBytes / heapPerViewerRequest / 2} // Viewers may take two thirds.
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
 		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(publicHandler))))),
-		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newViewerHandler()))))),
+		s.serveHTTP("viewer", addresses.Viewer, viewerTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newViewerHandler()))))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.newPacedTLSConfig(classifyRTMPSHandshake)),
 		s.serveSRT("srt", addresses.SRT, srt.Listen),

@@ -104,6 +104,10 @@ func classifyRTMPSHandshake(*tls.ClientHelloInfo) admission.Class {
 	return admission.ClassRTMPSHandshake
 }
 
+func classifyViewerHandshake(*tls.ClientHelloInfo) admission.Class {
+	return admission.ClassViewerHandshake
+}
+
 func classifyHandshake(hello *tls.ClientHelloInfo) admission.Class {
 	if slices.Contains(hello.SupportedProtos, workerproto.ALPNMarker) {
 		return admission.ClassWorkerHandshake
@@ -166,6 +170,7 @@ func (s *server) measureLoad(ctx context.Context) {
 		elapsed := now - previousTime
 		load := s.environment.Machine.Measure(elapsed)
 		channels := s.shards.ListLiveChannels()
+		s.pacer.SetRevokedShare(load.RevokedShare)
 		viewerCPU := s.pacer.AddSample(elapsed, channels) / s.environment.Machine.GetCores()
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(load.OwnCores, readLiveHeap(), writeRate)
@@ -184,7 +189,8 @@ func (s *server) measureLoad(ctx context.Context) {
 		}
 		view, _ := s.membership.GetView()
 		s.admission.AddSample(now, admission.Sample{
-			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: channels, SourceCount: int(s.sourceCount.Swap(0)),
+			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, RevokedCPU: load.RevokedShare,
+			Channels: channels, SourceCount: int(s.sourceCount.Swap(0)),
 			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
 		})
 		s.updateCPUShortage(view)

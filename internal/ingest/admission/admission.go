@@ -60,6 +60,8 @@ type Sample struct {
 	ViewerCPU float64
 	// ForeignCPU is the share of the cores that others used, and that this server cannot take back.
 	ForeignCPU float64
+	// RevokedCPU is the part of ForeignCPU that a quota withholds.
+	RevokedCPU float64
 	Channels   []LiveChannel
 	Layout     Layout
 	// IsOutOfService is set while this server has no quorum or is slow, and so does not do its channels' work.
@@ -113,7 +115,7 @@ func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	}
 	copy(c.sourceCounts[:], c.sourceCounts[1:])
 	c.sourceCounts[len(c.sourceCounts)-1] = sample.SourceCount
-	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU, sample.ForeignCPU, sample.IsOutOfService})
+	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU, sample.ForeignCPU, sample.RevokedCPU, sample.IsOutOfService})
 }
 
 // Admit reserves room for a channel, or returns an error that wraps channel.ErrOverloaded.

@@ -23,6 +23,8 @@ const (
 	// levelHandshake has the handshakes beyond their shares. It follows all transfers, because a client whose transfer waits opens another connection, which costs more.
 	levelHandshake
 	levelJoin
+	// levelViewerHandshake is levelHandshake for the viewers' own listener. They can send any number, which must not hold back publishers and workers.
+	levelViewerHandshake
 	// levelSurplus has what exceeds the guaranteed share of its class.
 	levelSurplus
 	levelHotSurplus
@@ -60,6 +62,8 @@ const (
 	ClassHandshake
 	// ClassRTMPSHandshake is that of a client that can only be a publisher, so viewers cannot use up its share.
 	ClassRTMPSHandshake
+	// ClassViewerHandshake is that of a client of the viewers' own listener.
+	ClassViewerHandshake
 	// ClassWorkerHandshake is that of a worker. Its share gives the workers of a failed server one connection each, for the lowest rendition.
 	ClassWorkerHandshake
 	classViewer
@@ -102,6 +106,7 @@ var classPolicies = [classCount]classPolicy{
 	ClassSource:          {level: levelSource, cost: transferCost},
 	ClassHandshake:       {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
 	ClassRTMPSHandshake:  {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelHandshake, timeout: timing.Failover},
+	ClassViewerHandshake: {level: levelEssential, cost: handshakeCost, share: guaranteedShare / 4, surplusLevel: levelViewerHandshake, timeout: timing.Failover},
 	ClassWorker:          {level: levelLowest, cost: transferCost},
 	ClassJoin:            {level: levelEssential, cost: requestCost, share: guaranteedShare / 200, surplusLevel: levelJoin, timeout: timing.Failure / 2},
 	ClassAdmin:           {level: levelEssential, cost: requestCost, share: guaranteedShare / 10, surplusLevel: levelSurplus},

@@ -72,7 +72,7 @@ func TestRequestsStartInTheOrderOfTheirClasses(t *testing.T) {
 }
 
 func TestFloodGetsOnlyItsGuaranteedShareBeforeTheHigherRenditions(t *testing.T) {
-	for _, class := range []Class{classViewer, classReload, ClassHandshake, ClassRTMPSHandshake, ClassWorkerHandshake, ClassAdmin, ClassJoin} {
+	for _, class := range []Class{classViewer, classReload, ClassHandshake, ClassRTMPSHandshake, ClassViewerHandshake, ClassWorkerHandshake, ClassAdmin, ClassJoin} {
 		runBusyServer(t, func(t *testing.T, s *busyServer) {
 			guaranteedCount := int(classPolicies[class].share * float64(4*time.Second/classPolicies[class].cost))
 			s.sendRequests(class, guaranteedCount+100)
@@ -96,6 +96,42 @@ func TestFirstSegmentPassesAFloodOfHandshakes(t *testing.T) {
 			started = append(started, s.runRound()...)
 		}
 		require.Contains(t, started, ClassStart)
+	})
+}
+
+// See journal/bugs/viewer-handshakes-refuse-rtmps.md.
+func TestFloodOnTheViewersListenerDelaysNoOtherHandshakeOrJoin(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		const guaranteedCount, requestCount = 200, 300
+		s.sendRequests(ClassViewerHandshake, 5000)
+		for _, class := range []Class{ClassRTMPSHandshake, ClassHandshake, ClassWorkerHandshake, ClassJoin} {
+			s.sendRequests(class, requestCount)
+		}
+		var started []Class
+		for len(started) < guaranteedCount+4*requestCount {
+			started = append(started, s.runRound()...)
+		}
+		require.InDelta(t, guaranteedCount, len(slices.DeleteFunc(started, func(c Class) bool { return c != ClassViewerHandshake })), 2)
+	})
+}
+
+// See journal/bugs/shares-exceed-a-lowered-quota.md.
+func TestGuaranteedSharesFollowTheQuota(t *testing.T) {
+	runBusyServer(t, func(t *testing.T, s *busyServer) {
+		for _, test := range []struct {
+			revokedShare  float64
+			expectedCount int
+		}{{0.9, 20}, {0, 200}} {
+			s.SetRevokedShare(test.revokedShare)
+			time.Sleep(time.Minute)
+			s.sendRequests(ClassHandshake, 300)
+			s.sendRequests(ClassSheddable, 1)
+			var started []Class
+			for !slices.Contains(started, ClassSheddable) {
+				started = append(started, s.runRound()...)
+			}
+			require.InDelta(t, test.expectedCount, len(slices.DeleteFunc(started, func(c Class) bool { return c != ClassHandshake })), float64(roundTime/handshakeCost))
+		}
 	})
 }
 

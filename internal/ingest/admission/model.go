@@ -36,6 +36,7 @@ type measurement struct {
 	usage                 Usage
 	estimate              Usage // Sum over the live channels.
 	viewerCPU, foreignCPU float64
+	revokedCPU            float64
 	isOutOfService        bool
 }
 

@@ -24,8 +24,9 @@ const (
 // Pacer orders the clients' requests while the cores are busy, and bounds the viewers' bytes while the link is full.
 // A quick refusal would free neither, because the client asks again at once.
 type Pacer struct {
-	cores float64
-	gate  gate
+	// maxCores are those at the start, and cores those under the current quota. Only SetRevokedShare and AddSample use them.
+	maxCores, cores float64
+	gate            gate
 	// shares has the guaranteed CPU time of the classes with one, in microseconds. Its burst is that of a whole segment.
 	shares         [classCount]*rate.Limiter
 	viewerTime     atomic.Int64 // The viewers' estimated CPU time since the last sample.
@@ -36,7 +37,7 @@ type Pacer struct {
 
 // NewPacer returns a pacer for a machine with the given number of cores. Its requests wait for a core only after SetIdleWaiter.
 func NewPacer(cores float64) *Pacer {
-	p := &Pacer{cores: cores, offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)}}
+	p := &Pacer{maxCores: cores, cores: cores, offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)}}
 	p.gate.roundTime = time.Duration(max(1, cores/coresPerRound) * float64(roundTime))
 	p.listingSlots = make(chan struct{}, int(max(1, cores/coresPerRound)))
 	for class, policy := range classPolicies {
@@ -49,6 +50,27 @@ func NewPacer(cores float64) *Pacer {
 
 func convertToRate(cores float64) (limit rate.Limit, burst int) {
 	return rate.Limit(cores * 1e6), int(cores * float64(media.TargetDuration.Microseconds()))
+}
+
+// SetRevokedShare scales the guaranteed shares to the cores that a quota leaves. They could otherwise exceed the quota, and
+// leave the higher renditions nothing. It must be followed by AddSample, in the same goroutine.
+func (p *Pacer) SetRevokedShare(revokedShare float64) {
+	cores := p.maxCores * (1 - revokedShare)
+	if cores == p.cores {
+		return
+	}
+	p.cores = cores
+	for class, policy := range classPolicies {
+		if policy.share > 0 {
+			p.setShare(Class(class), policy.share*cores)
+		}
+	}
+}
+
+func (p *Pacer) setShare(class Class, cores float64) {
+	limit, burst := convertToRate(cores)
+	p.shares[class].SetLimit(limit)
+	p.shares[class].SetBurst(burst)
 }
 
 // SetIdleWaiter must precede the first request. waitForIdleProcessor returns when the goroutines that were runnable have run.
@@ -169,8 +191,6 @@ func (p *Pacer) AddSample(elapsed time.Duration, channels []LiveChannel) (viewer
 		cacheTime += requestCount*(requestCost+responseCost) + estimateResponseCost(2*live.SegmentSize) // The ladder is about as large as the source.
 	}
 	cacheCores := cacheTime.Seconds() / media.TargetDuration.Seconds()
-	limit, burst := convertToRate(max(guaranteedShare*p.cores, cacheRateFactor*cacheCores))
-	p.shares[classViewer].SetLimit(limit)
-	p.shares[classViewer].SetBurst(burst)
+	p.setShare(classViewer, max(guaranteedShare*p.cores, cacheRateFactor*cacheCores))
 	return max(0, time.Duration(p.viewerTime.Swap(0)).Seconds()/elapsed.Seconds()-max(guaranteedShare*p.cores, cacheCores))
 }

@@ -58,7 +58,7 @@ func (c *Controller) GetPressure() (pressure Pressure) {
 }
 
 func (m *measurement) computeCPUShare() float64 {
-	return max(0, m.usage[CPU]-m.viewerCPU) / max(minAvailableShare, 1-m.foreignCPU)
+	return max(0, m.usage[CPU]-m.viewerCPU) / min(1-m.revokedCPU, max(minAvailableShare, 1-m.foreignCPU))
 }
 
 // IsCPUBusy reports whether the latest sample leaves no CPU time for work that can wait. Latency cannot

@@ -71,3 +71,10 @@ func TestStandingCPUQueueRefusesAndSheds(t *testing.T) {
 	require.False(t, m.IsStarved())
 	require.Empty(t, m.GetIngestRefusal(0))
 }
+
+// See journal/bugs/constant-cpu-shortage-flaps-ladder.md.
+func TestCPUShareIsThatOfTheCurrentQuota(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.addSamples(pressureDuration, Sample{Usage: Usage{CPU: 0.1}, ForeignCPU: 0.9, RevokedCPU: 0.9})
+	require.InDelta(t, 1, m.GetPressure().CPUShare, 1e-9)
+}

@@ -35,6 +35,8 @@ type Load struct {
 	// ForeignShare is the part of BusyShare that this process cannot take back: the time of other processes
 	// with a normal priority, of the kernel's interrupts and of the hypervisor.
 	ForeignShare float64
+	// RevokedShare is the part of GetCores that a quota which was lowered since the start withholds. ForeignShare includes it.
+	RevokedShare float64
 }
 
 // Measure returns the load since the previous call.
@@ -49,6 +51,7 @@ func (m *Meter) Measure(elapsed time.Duration) Load {
 		OwnCores:  (after.own - before.own).Seconds() / elapsed.Seconds(),
 		BusyShare: max(0, 1-max(0, m.limited.computeUnusedCores(before, after, elapsed))/m.host.GetCores()),
 	}
+	load.RevokedShare = max(0, 1-m.limited.GetCores()/m.host.GetCores())
 	after.idle += after.nice - before.nice
 	load.ForeignShare = max(0, 1-m.limited.computeSpareCores(before, after, elapsed)/m.host.GetCores())
 	return load

@@ -26,5 +26,5 @@ func TestMeterFollowsAQuotaThatIsSetAfterTheStart(t *testing.T) {
 	meter := &Meter{host: newHost(files)}
 	files["sys/fs/cgroup/cpu.max"] = "100000 100000"
 	meter.host.root = newHost(files).root
-	require.Equal(t, Load{OwnCores: 1, BusyShare: 1, ForeignShare: 0.75}, meter.Measure(time.Second))
+	require.Equal(t, Load{OwnCores: 1, BusyShare: 1, ForeignShare: 0.75, RevokedShare: 0.75}, meter.Measure(time.Second))
 }

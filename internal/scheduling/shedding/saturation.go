@@ -35,9 +35,6 @@ const (
 	// of that time, because a single saturation may have had a cause that has ended.
 	saturationHold     = settlingTime
 	saturationRecovery = 2 * saturationHold
-	// Spare CPU time can be measured, so it raises the limit without a hold, until the busiest server uses targetCPUShare. The
-	// sheddable load is about half of the rest, and follows its jobs by a segment, of which headroomTime is the same half.
-	targetCPUShare, headroomTime = 0.9, media.TargetDuration / 2
 	// saturationMemory is the time after which a saturation counts as the first again.
 	saturationMemory = timing.Housekeeping
 )
@@ -90,11 +87,13 @@ type saturationLimit struct {
 	isWidespread bool       // As from findBottleneck, at any time since the limit became active.
 	isInherited  bool       // Until inheritLimit.
 	bottleneck   Bottleneck // The latest one.
-	share        float64    // Of the sheddable load, at saturatedAt.
+	share        float64    // Of the sheddable load, without the probe.
 	saturatedAt  time.Duration
 	startedAt    time.Duration // Of the consecutive decisions with a bottleneck.
 	recovery     time.Duration // The time in which the limit rises by the whole load.
+	probeTime    time.Duration // Since saturatedAt, but as scaled by cpuHeadroom.scaleProbeTime.
 	limit        float64       // Work per second.
+	headroom     cpuHeadroom
 }
 
 // inheritLimit continues from the work that the predecessor admitted. The servers report no saturation
@@ -103,6 +102,7 @@ func (l *saturationLimit) inheritLimit(now time.Duration, demand *demandTable, t
 	if l.isInherited = false; !l.isActive {
 		l.isActive, l.isWidespread, l.saturatedAt, l.recovery = true, true, now, saturationRecovery
 		l.share = demand.buildLoadCurve().findShare(total.admitted)
+		l.probeTime, l.headroom = 0, cpuHeadroom{measuredShare: l.share}
 	}
 }
 
@@ -139,15 +139,18 @@ func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverSt
 		return
 	}
 	curve := collectDemand().buildLoadCurve()
-	if bottleneck != "" {
+	switch {
+	case bottleneck != "":
 		isNew := !l.isActive || now > l.saturatedAt+saturationHold
 		if isNew {
 			l.share = curve.findShare(total.admitted)
-			isFirst := l.recovery == 0 || now > l.saturatedAt+saturationMemory
+			isFirst := l.recovery == 0 || !l.isActive && now > l.saturatedAt+saturationMemory
 			if l.recovery = saturationRecovery; isFirst {
-				l.recovery /= 2
+				l.recovery, l.headroom = l.recovery/2, cpuHeadroom{}
 			}
+			l.headroom.measuredShare = l.share
 		}
+		l.headroom.recordSaturation(servers, curve.findShare(total.admitted))
 		scale := computeStepScale(bottleneck, servers)
 		if isNew || now-l.saturatedAt > 2*ReportInterval {
 			l.startedAt, l.share = now, l.share*(1-scale*firstStepShare)
@@ -162,11 +165,15 @@ func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverSt
 		step := scale * stepCount * loadStep * elapsed.Seconds() / ReportInterval.Seconds()
 		l.share = max(0, l.share-step)
 		l.isWidespread = isWidespread || l.isActive && l.isWidespread
-		l.isActive, l.saturatedAt, l.bottleneck = true, now, bottleneck
-	} else if l.bottleneck == BottleneckCPU {
-		l.share += findCPUHeadroom(servers) * elapsed.Seconds() / headroomTime.Seconds()
+		l.isActive, l.saturatedAt, l.probeTime, l.bottleneck = true, now, 0, bottleneck
+	case l.bottleneck == BottleneckCPU:
+		l.share = l.headroom.raiseShare(l.share, elapsed, servers)
+		l.probeTime += l.headroom.scaleProbeTime(elapsed, servers)
+	default:
+		l.probeTime += elapsed
 	}
-	share := l.share + math.Pow(max(0, now-l.saturatedAt-saturationHold).Seconds()/l.recovery.Seconds(), 2)
+	l.headroom.addSample(elapsed, curve.findShare(total.admitted))
+	share := l.share + math.Pow(max(0, l.probeTime-saturationHold).Seconds()/l.recovery.Seconds(), 2)
 	l.isActive, l.limit = share < 1, curve.findWork(share)
 }
 
@@ -183,21 +190,6 @@ func computeStepScale(bottleneck Bottleneck, servers []*serverState) float64 {
 		}
 	}
 	return min(1, max(minStepScale, float64(max(saturatedCount, minScaledServerCount))/float64(len(servers))))
-}
-
-// findCPUHeadroom returns the share by which the CPU time of the busiest server may grow.
-func findCPUHeadroom(servers []*serverState) float64 {
-	var maxShare float64
-	for _, server := range servers {
-		switch {
-		case server.Draining:
-		case server.CPUShare == 0 || server.Bottleneck != "":
-			return 0
-		default:
-			maxShare = max(maxShare, server.CPUShare)
-		}
-	}
-	return max(0, targetCPUShare/max(maxShare, targetCPUShare/2)-1)
 }
 
 // recordSaturation takes each report of the server. One that lacks CPU time again soon was only relieved by its own shedding.
