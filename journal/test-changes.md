@@ -587,3 +587,7 @@ Judged from the diffs, both follow their new contracts and excuse nothing furthe
 ## A lowered CPU quota
 
 `TestMeterFollowsAQuotaThatIsSetAfterTheStart` compares a whole `Load`, and now also expects its new field `RevokedShare`.
+
+## The recordings' property test
+
+Its model of an owner now repeats a source that gets `ErrSealing`, as a shard does, for at most `MaxResultTimeout`. A broadcast that follows a takeover can get that since it no longer joins an ended window. No assertion changed.

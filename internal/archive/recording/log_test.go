@@ -82,7 +82,12 @@ func (o *owner) saveSegment() {
 		Object: object.Ref{Key: object.Key{Channel: 1, Revision: o.revision + 1, Nonce: uint64(o.revision)}, Size: 1000},
 		Info:   media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: o.duration, Dependent: o.isDependent, Opaque: true},
 	}
-	_, records, err := o.timeline.ProposeSource(source, o.now, func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} })
+	selectAll := func(outputs []media.Output, _ bool) job.Selection { return job.Selection{Count: len(outputs)} }
+	_, records, err := o.timeline.ProposeSource(source, o.now, selectAll)
+	for deadline := o.now + timeline.MaxResultTimeout; errors.Is(err, timeline.ErrSealing) && o.now < deadline; { // A shard keeps the request for its next commit.
+		o.wait(100 * time.Millisecond)
+		_, records, err = o.timeline.ProposeSource(source, o.now, selectAll)
+	}
 	require.NoError(o.t, err)
 	o.index++
 	o.commit(records)

@@ -174,6 +174,9 @@ func TestFailedStartOfTheMemberWithTheNewestLogLosesNoCommit(t *testing.T) {
 	testenv.WaitUntil(t, testTimeout, "the status names member 2, or the others resume", func() bool {
 		return strings.Contains(newest.GetStatus().Problem, `"server-2" has the newest log, but cannot run`) || servers[0].IsReady()
 	})
+	testenv.WaitUntil(t, testTimeout, "the status asks for an operator, and a recovery names the cause", func() bool {
+		return servers[0].IsReady() || servers[0].GetStatus().NeedsOperator && strings.Contains(fmt.Sprint(servers[0].ForceRecovery(t.Context())), "cannot run")
+	})
 	require.NoError(t, occupied.Close())
 	require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
 }

@@ -37,6 +37,8 @@ var ErrNotForceable = errors.New("recovery cannot be forced")
 func (s *Store) ForceRecovery(ctx context.Context) error {
 	source, err := s.poller.fetchReports(ctx, reportTimeout).selectRecoverySource(s.options.listMemberNames())
 	switch {
+	case err == nil && source.HasFailed:
+		return fmt.Errorf("%w: %s", ErrNotForceable, describeFailedSource(source))
 	case err == nil:
 		return fmt.Errorf("%w: the members are resuming by themselves", ErrNotForceable)
 	case !errors.Is(err, errNoProof):

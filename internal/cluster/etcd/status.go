@@ -69,7 +69,7 @@ func (s *Store) GetStatus() Status {
 	} else if source, err := latest.selectRecoverySource(names); err != nil {
 		status.Problem, status.NeedsOperator = err.Error(), errors.Is(err, errNoProof) && s.poller.areAbsent(latest.listMissing(names)...)
 	} else if source.HasFailed {
-		status.Problem = fmt.Sprintf("member %q has the newest log, but cannot run; repair its disk, or stop its server", source.Name)
+		status.Problem, status.NeedsOperator = describeFailedSource(source), source.IsWaiting
 	}
 	for _, name := range names {
 		member := MemberStatus{Name: name, State: StateUnreachable, IsVoter: members[members.findID(name)]}
@@ -85,6 +85,10 @@ func (s *Store) GetStatus() Status {
 		status.Members = append(status.Members, member)
 	}
 	return status
+}
+
+func describeFailedSource(source *report) string {
+	return fmt.Sprintf("member %q has the newest log, but cannot run; repair its disk, or stop its server before you run `sparecast server recover`", source.Name)
 }
 
 func (s Status) describeMembers() string {
