@@ -161,4 +161,6 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [discarded-branch](discarded-branch.md): work after release 0.3.0 that was not merged, and what became of it
 - [release-runs](release-runs.md): measurements of each release
 - [speed-runs](speed-runs.md): the new scheduler on real servers and encoders, beside release 0.4.0
+- [saturated-histories](saturated-histories.md): whether a saturated cluster loses or changes what it has listed
+- [endurance](endurance.md): the servers' resources while channels and workers are replaced
 - [runs-since-0.4.0](runs-since-0.4.0.md): the independent tests, leads and suites of the fixes since that release

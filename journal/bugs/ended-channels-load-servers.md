@@ -23,6 +23,7 @@ Three servers of one core had 120,000 short broadcasts in four minutes. The load
 | Also no visits by commits before it | 0.17 to 0.26 | 0.09 to 0.10 | 2.8 s |
 
 Without a broadcast, the same channels cost 0.07. At 36 s, the profile has mostly garbage collection, and etcd's checkpoint and compaction after the burst. The finder's limit for that instant is a mean of 0.178, which these runs miss.
+An independent rerun on b0751df0, with the channel index and idle cores, had 0.187, so it still misses. Its slowest source took 2.0 s. It also compared 5,759 answers with those of a cluster that evicts nothing, through crashes, splits and an upgrade, and traced no difference to an eviction. `last_disconnect` differed about 45 times in both directions, which is untraced.
 
 - **Cost.** A start on a channel that is not in the log takes up to three more reads of etcd. A ban of an ended channel is noticed within 1 s instead of 0.25 s. The key needs format version 5. If a deletion races with an eviction, an unused key can remain.
 - **Tests.** `TestIdleServersVisitNoChannelWhoseBroadcastHasEnded`, the others in `internal/shard/eviction_test.go`, `TestShardsTakeTurnsAtSnapshotParts` and `TestDeletionRemovesTheStateOfAnOfflineChannel`. Each failed with its part of the fix removed.
