@@ -22,11 +22,12 @@ import (
 var finals = channel.Channel{ID: 7, Name: "finals"}
 
 type keySet struct {
-	keys map[string]*ecdsa.PublicKey
-	err  error
+	keys        map[string]*ecdsa.PublicKey
+	err         error
+	clockOffset time.Duration
 }
 
-func (k *keySet) GetTime() time.Time { return time.Now() }
+func (k *keySet) GetTime() time.Time { return time.Now().Add(k.clockOffset) }
 
 func (k *keySet) FindSigningKey(_ context.Context, id string) (*ecdsa.PublicKey, error) {
 	return k.keys[id], k.err
@@ -122,6 +123,33 @@ func TestCachedTokenEndsWithItsKeyAndAtItsExpiry(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		require.ErrorContains(t, verifyToken(), "expired")
 	})
+}
+
+func TestCachedTokenIsRefusedAfterAClockStepBeforeItsStart(t *testing.T) {
+	key, keys := generateKey(t)
+	token := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"sub": "finals", "nbf": time.Now().Add(-time.Hour).Unix(), "exp": time.Now().Add(time.Hour).Unix()})
+	token.Header["kid"] = "key"
+	text, err := token.SignedString(key)
+	require.NoError(t, err)
+	verifier := NewVerifier(keys, 1<<20)
+	_, err = verifier.Verify(t.Context(), text, finals)
+	require.NoError(t, err)
+	keys.clockOffset = -2 * time.Hour
+	_, err = verifier.Verify(t.Context(), text, finals)
+	require.ErrorContains(t, err, "not valid yet")
+}
+
+func TestCachedTokenCostsNoSignatureCheck(t *testing.T) {
+	key, keys := generateKey(t)
+	verifier := NewVerifier(keys, 1<<20)
+	token, err := Sign("key", key, finals, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	_, err = verifier.Verify(t.Context(), token, finals)
+	require.NoError(t, err)
+	otherKey, _ := generateKey(t)
+	keys.keys["key"] = &otherKey.PublicKey // A second check would fail.
+	_, err = verifier.Verify(t.Context(), token, finals)
+	require.NoError(t, err)
 }
 
 func TestCacheHoldsAllTokensInUseAndKeepsThemWhenItIsFull(t *testing.T) {

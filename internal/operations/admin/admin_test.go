@@ -132,6 +132,28 @@ func (r *patternRecorder) HandleFunc(pattern string, _ func(http.ResponseWriter,
 	*r = append(*r, pattern)
 }
 
+func TestLargeBodyGets503WhileOthersFillTheBudget(t *testing.T) {
+	server, mux := admintest.Start(t), http.NewServeMux()
+	handler, err := admin.NewHandler(admin.Options{
+		Registry: server.Registry, Describer: server, CollectRuns: server.CollectRuns, Logger: slog.Default(),
+		RunListing: admission.NewPacer(1).RunListing, MaxListingBytes: admintest.MaxListingBytes,
+	})
+	require.NoError(t, err)
+	handler.RegisterRoutes(mux)
+	sendViewers := func(paddingSize int) int {
+		request, response := httptest.NewRequest(http.MethodPut, "/v1/viewers", strings.NewReader(strings.Repeat(" ", paddingSize)+`{"viewers":{}}`)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+admintest.Token)
+		mux.ServeHTTP(response, request)
+		return response.Code
+	}
+	release := handler.ReserveAllBulkBytes(t)
+	require.Equal(t, http.StatusServiceUnavailable, sendViewers(1<<20))
+	require.Equal(t, http.StatusOK, sendViewers(0))
+	release()
+	require.Equal(t, http.StatusOK, sendViewers(1<<20))
+	handler.ReserveAllBulkBytes(t)
+}
+
 func TestEveryRouteRequiresAnAdminToken(t *testing.T) {
 	server := admintest.Start(t)
 	_, joinToken, err := server.Registry.CreateToken(t.Context(), registry.Token{Role: registry.RoleJoin, Pool: "ci"})

@@ -27,3 +27,9 @@ func TestLargeBodiesShareABudgetThatSmallOnesDoNotNeed(t *testing.T) {
 	refused.releaseBytes()
 	require.True(t, budget.TryAcquire(budgetSize))
 }
+
+// ReserveAllBulkBytes stands for large requests in progress.
+func (h *Handler) ReserveAllBulkBytes(t *testing.T) (release func()) {
+	require.True(t, h.bulkBytes.TryAcquire(maxBulkBytes), "a request has not released its bytes")
+	return func() { h.bulkBytes.Release(maxBulkBytes) }
+}
