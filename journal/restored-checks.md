@@ -26,7 +26,7 @@ All runs were on 2 to 4 cores of a 32-core VM, whose other cores and ext4 disk w
 | `TestDividedPoolLeavesADegradedPath`, `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` | One run instead of 10 and 8 | `make test-virtual` runs each 10 times. | 20 of 20 each |
 | `TestSeaweedFS` | It repeated failed requests, and took any error for a wrong secret. | No repetition, and it requires 403 and "signature". The repetitions hid a timeout in *every* run: SeaweedFS creates its volumes 15 s after its start. The test now waits for that. | 24 of 24, six at once beside two simulations on 2 cores |
 | Killed resident encoders | Two players' tests use the FFmpeg program. | `TestRenditionsContinueAfterAResidentEncoderOrItsWorkerIsKilled`. **It has no player, and no low latency.** | 7 of 7, six of them on saturated cores |
-| Flash sources with 8 threads | The other source loses a frame. | Unchanged: that source is already [an expected failure](bugs/flashes-lose-frames.md). | |
+| Flash sources with 8 threads | The other source loses a frame. | The bug is [fixed](bugs/flashes-lose-frames.md), and sources from 1 and 3 threads must pass too. | |
 | `push` may send a GET before it refuses its input | Unreviewed | Reviewed and kept. The GET changes nothing, any write fails the test, and the wait for the handlers is stricter than before. | From the diff |
 | `TestMatchingKeepsNoSurvivorBehind` | The simulator charged 10 ns a step. | It charges the measured 25 ns. The original case passes, and two more seeds at 0.8 cores. The other seeds at 0.75 are an expected failure. | See below. |
 | `TestNoisyShortJobsDoNotFlapTheLine` | Other seeds exceeded the limit. | The product is fixed. CI has three of those seeds, and `make test-properties` 100. | 6 of 100 failed before, and 0 of 140 now. |

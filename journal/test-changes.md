@@ -534,7 +534,7 @@ No disk fault can do that, so the test now fails only the log's descriptor, twic
 
 ## Sound and MP4 files
 
-Former expected failures, changed by their fixes' author. No second reader has seen them.
+Former expected failures, changed by their fixes' author.
 
 | Test | Change |
 | --- | --- |
@@ -591,3 +591,32 @@ Judged from the diffs, both follow their new contracts and excuse nothing furthe
 ## The recordings' property test
 
 Its model of an owner now repeats a source that gets `ErrSealing`, as a shard does, for at most `MaxResultTimeout`. A broadcast that follows a takeover can get that since it no longer joins an ended window. No assertion changed.
+
+## Second reading, from bc40bd57 to 19105787
+
+This covers the sections from "Second reading, from 70a3d63d to 86102dec" on. A model that had written none of the changes read each changed or deleted line of the tests, the harnesses, the checker, the Makefile, `.ci/run` and the manual.
+It judged them from the diffs, and ran only the tests that it changed or removed a fix for. `docs/guarantees.md` is unchanged, and the changelog names each weaker statement of the other pages.
+
+| Test | Verdict |
+| --- | --- |
+| `TestFileDecodesStrictlyAfterLostTransportPackets` | **Weaker, repaired.** Its original input, without ingest's marks, still fails, as recordings of release 0.4.0 do. It is back as the expected failure `TestFileDecodesStrictlyAfterUnmarkedLosses`. |
+| `make test-players` | **Weaker, and stays.** It had no excuse. It now omits a step inside the buffer if CPU delays cover a quarter of it, and prints their sum without a limit. CI's cases are stricter than before. `long-reconnect-gop60-low` tolerates any failure of Shaka. |
+| The audit's `end-tag` and `date`, the checker's `source/filled.m3u8` | **Weaker by contract,** as the changelog says. The rule allows the end tag 8 s, and the manual promises 6; `TestAPIListingTimesAndNewWindows` has the exact time. |
+| `TestFailedInstanceReleasesItsDatabase` | **Narrower, and stays.** No test now checks the release after a failed write to the database in memory, which leaks it. |
+| `TestSelectRecoverySource` | A new contract. The former case remains, with the safer result. |
+| `TestBalancerKeepsAStreamWhoseServerReadsSlowly` | As strict: with 5 s it still fails without the read-ahead. |
+| The repetition of a run with late timers | Stricter than `--allow-lag`. A run with any failure is never repeated. |
+| [Restored checks](restored-checks.md) | **Restored:** the limits after relapses, `window_short`, `object_missing`, the sync margin, SeaweedFS, the flashes, and the step's cost. **Only outside CI:** new property seeds, default SRT callers, ten repetitions. **In part:** the real disk (only the smoke run and short faults), the audit's 6 minutes, killed encoders (no player), and dropped parts (a count, required to be 0 in `TestRandomFaults` and one test of workers). **Not restored:** link proxies, the excuse for a delegate's failure, other players than hls.js in CI, and the trace of `TestAcknowledgedPacketsReachALateReader`. |
+| The former reader's repairs, the four rounds of `TestFilesOnSeveralServersKeepTheirOrderThroughAFailover`, the tests of full links | As strict, or stricter |
+| The other former expected failures, and the changes for new signatures | As strict, or stricter |
+
+Twenty-eight single fixes of the origin, the tokens' cache, thumbnails, admission, the registry, the admin API and webhooks were removed one at a time. Their packages' tests noticed 26.
+Tests were added for the other two, and for three fixes that had none. Each fails without its fix:
+
+| Unchecked | Test |
+| --- | --- |
+| A generated response's key has its flags. Otherwise a viewer could get another's audio-only segment. | `TestDifferentGeneratedResponsesHaveDifferentKeys` |
+| A cached token keeps its `nbf`. | `TestCachedTokenIsRefusedAfterAClockStepBeforeItsStart` |
+| The verifier uses its cache. | `TestCachedTokenCostsNoSignatureCheck` |
+| The routes apply and release the budget of bulk bodies. | `TestLargeBodyGets503WhileOthersFillTheBudget` |
+| The catalog decodes a snapshot outside its lock. | `TestReadersDoNotWaitWhileASnapshotIsDecoded` |

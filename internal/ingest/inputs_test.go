@@ -263,6 +263,24 @@ func TestSourceDecodesStrictlyAfterALossInItsFirstKeyframe(t *testing.T) {
 	})
 }
 
+// See journal/bugs/lost-packets-stop-browsers.md.
+func TestNumberedSegmentDecodesStrictlyAfterLostPackets(t *testing.T) {
+	t.Parallel()
+	input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=320x180:d=4 -c:v libx264 -threads 1 -crf 10 -g 60 -sc_threshold 0 -f mpegts -")
+	// The loss is in the second keyframe, which a stream replaces by an earlier picture.
+	start := (bytes.LastIndex(input, []byte("\x00\x00\x01\x67"))/mpegts.PacketSize + 10) * mpegts.PacketSize
+	lossy := slices.Delete(input, start, start+7*mpegts.PacketSize)
+	requireStrictDecoding := func(t *testing.T, server *testServer) {
+		require.NotEmpty(t, mpegtstest.DecodePictures(t, slices.Concat(server.getSegments()...), "-err_detect explode -i -"))
+	}
+	requireStrictDecoding(t, publishOver(t, "mpegts", lossy)["mpegts"])
+	knownbug.ExpectFailure(t, "(?i)error while decoding", func(t *testing.T) {
+		server := startServer(t)
+		uploadSegments(t, server, lossy)
+		requireStrictDecoding(t, server)
+	})
+}
+
 func TestRTMPTimestampsWrap(t *testing.T) {
 	t.Parallel()
 	expected := inputCases["keyframes every 2 s"]

@@ -18,4 +18,4 @@ The inputs have eight settings of x264, with B-pyramids, slices, MBAFF, open GOP
 
 - **Cost.** A file lacks the intact macroblocks of a damaged frame, and its captions. A recovery point after a loss is no sync sample. Segments that 0.4.0 stored have no marks.
 - **Still open.** The counter has 4 bits, so the loss of a multiple of 16 video packets has the bytes of a valid stream, apart from the slice data. So has damage before the muxer. Finding these needs a decoder of CABAC and CAVLC on the servers.
-- **Tests.** `TestFileDecodesStrictlyAfterLostTransportPackets`, `TestSeekIntoLostTimeShowsAPictureOfTheSource` and `TestCountersThatShowNoLossMarkNoFrame`. `TestFileDecodesStrictlyAfterALossOf16Packets` is expected to fail.
+- **Tests.** `TestFileDecodesStrictlyAfterLostTransportPackets`, `TestSeekIntoLostTimeShowsAPictureOfTheSource` and `TestCountersThatShowNoLossMarkNoFrame`. `TestFileDecodesStrictlyAfterALossOf16Packets` and, for the segments of 0.4.0, `TestFileDecodesStrictlyAfterUnmarkedLosses` are expected to fail.

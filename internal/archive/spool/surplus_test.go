@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func writeCopy(t *testing.T, s *testServer, key string, content []byte) {
@@ -100,6 +101,23 @@ func TestDrainLeavesRoomForNewFiles(t *testing.T) {
 			require.Equal(t, 2*(fileCount+2), copyCount)
 		})
 	}
+}
+
+// Two spools cannot hold two copies of what fills 70% of three. See journal/bugs/drain-fills-other-spools.md.
+func TestDrainCompletesBesideSpoolsWithoutRoom(t *testing.T) {
+	knownbug.ExpectFailure(t, "files keep the drain from completing", func(t *testing.T) {
+		testWithServers(t, []string{"", "", ""}, func(t *testing.T, servers []*testServer) {
+			for index := range 21 {
+				for _, s := range []*testServer{servers[index%3], servers[(index+1)%3]} {
+					writeCopy(t, s, fmt.Sprintf("a/%d/x", index), testContent)
+				}
+			}
+			startRepair(t, 0, servers...)
+			setState(servers, servers[2], cluster.StateDraining)
+			time.Sleep(timing.Housekeeping)
+			require.Zero(t, servers[2].CountFilesWithoutRoom(), "files keep the drain from completing")
+		})
+	})
 }
 
 func TestRepairAfterAFailureUsesTheWholeQuota(t *testing.T) {

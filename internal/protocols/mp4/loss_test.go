@@ -97,3 +97,20 @@ func TestFileDecodesStrictlyAfterALossOf16Packets(t *testing.T) {
 		require.NotEmpty(t, decodeStrictly(t, path, 0))
 	})
 }
+
+// Release 0.4.0 stored damaged frames without marks.
+func TestFileDecodesStrictlyAfterUnmarkedLosses(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "(?i)error while decoding", func(t *testing.T) {
+		var data []byte
+		for index, packet := range slices.Collect(slices.Chunk(mpegts.Mux(nil, encodeSegment(t, "-an -crf 10 -threads 1").Stream), mpegts.PacketSize)) {
+			if index%100 < 93 {
+				data = append(data, packet...)
+			}
+		}
+		stream, err := mpegts.Demux(data)
+		require.NoError(t, err)
+		path, _ := saveFile(t, Segment{Stream: stream})
+		require.NotEmpty(t, decodeStrictly(t, path, 0))
+	})
+}
