@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,4 +56,39 @@ func TestBalancerChecksServersWithoutAHandshakeAndForwardsWithTLS(t *testing.T) 
 	for _, address := range addresses {
 		require.Equal(t, "true", newTextGetter(address)(partPath))
 	}
+}
+
+// The kernel of a paused server accepts each check's connection. A busy machine can only delay the detection, so the fastest counts.
+func TestBalancerMarksAPausedServerDownInAboutASecond(t *testing.T) {
+	t.Parallel()
+	const maxDetectionTime = 1500 * time.Millisecond
+	var isPaused atomic.Bool
+	origin := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if isCheck := r.UserAgent() == ""; isCheck && isPaused.Load() {
+			<-r.Context().Done()
+		}
+	}))
+	t.Cleanup(origin.Close)
+	address := startCustomBalancer(t, func(http.ResponseWriter, *http.Request) {}, func(command *exec.Cmd) {
+		for index := range 3 {
+			command.Env = append(command.Env, fmt.Sprintf("LB_HTTP_%d=%s", index+1, origin.Listener.Addr()))
+		}
+	})[0]
+	waitForStatus := func(expectedStatus int) {
+		testenv.WaitUntil(t, time.Minute, fmt.Sprintf("HAProxy answers %d", expectedStatus), func() bool {
+			return getStatus(t, address, "/v1/status", "gzip") == expectedStatus
+		})
+	}
+	var detectionTimes []time.Duration
+	for range 10 {
+		waitForStatus(http.StatusOK)
+		isPaused.Store(true)
+		pausedAt := time.Now()
+		waitForStatus(http.StatusServiceUnavailable)
+		isPaused.Store(false)
+		if detectionTimes = append(detectionTimes, time.Since(pausedAt)); slices.Min(detectionTimes) <= maxDetectionTime {
+			return
+		}
+	}
+	t.Fatalf("the servers were marked down after %v, expected at most %v", detectionTimes, maxDetectionTime)
 }
