@@ -8,12 +8,17 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// listingTimeout bounds the wait for a slot.
-const listingTimeout = media.TargetDuration
+const (
+	// listingTimeout bounds the wait for a slot.
+	listingTimeout = media.TargetDuration
+	// maxListingCooldown bounds how long a slot stays taken after its listing, whose elapsed time includes any pause of the process.
+	maxListingCooldown = listingTimeout / 2
+)
 
 // RunListing runs work whose CPU time depends on the request or on stored data, and so is unknown at the request's start.
 // Requests also leave a shared read of the metadata together, after their turn at the gate. work must not wait for
-// other servers. Listings take at most half a core of every coresPerRound, unless each is shorter than a round.
+// other servers. Listings take at most half a core of every coresPerRound, unless each is shorter than a round
+// or longer than maxListingCooldown.
 func (p *Pacer) RunListing(ctx context.Context, work func()) error {
 	select {
 	case p.listingSlots <- struct{}{}:
@@ -25,7 +30,7 @@ func (p *Pacer) RunListing(ctx context.Context, work func()) error {
 	var elapsed time.Duration
 	defer func() {
 		if releaseSlot := func() { <-p.listingSlots }; elapsed > roundTime {
-			time.AfterFunc(elapsed, releaseSlot)
+			time.AfterFunc(min(elapsed, maxListingCooldown), releaseSlot)
 		} else {
 			releaseSlot()
 		}

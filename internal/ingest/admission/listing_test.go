@@ -62,3 +62,11 @@ func TestFloodsOfReadsLeaveTheShareOfAdminWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseDuringAListingRefusesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer(1)
+		require.NoError(t, pacer.RunListing(t.Context(), func() { time.Sleep(30 * time.Second) }))
+		require.NoError(t, pacer.RunListing(t.Context(), func() {}))
+	})
+}
