@@ -620,3 +620,7 @@ Tests were added for the other two, and for three fixes that had none. Each fail
 | The verifier uses its cache. | `TestCachedTokenCostsNoSignatureCheck` |
 | The routes apply and release the budget of bulk bodies. | `TestLargeBodyGets503WhileOthersFillTheBudget` |
 | The catalog decodes a snapshot outside its lock. | `TestReadersDoNotWaitWhileASnapshotIsDecoded` |
+
+## Listing times after a takeover
+
+The model of a takeover's grace in `successor_test.go` also calls `recoverListingTimes`, which only keeps parts longer. No assertion changed.

@@ -4,5 +4,5 @@
 - **Cause:** a worker's event reaches the process that checks its channel in two exchanges, and each exchange waits for the slowest process. They took up to 17 s, but a segment was settled 30 s after its first event. Both rules conclude from a missing event.
   The other violations of that kind were not kept, so it is not proven that all had this cause.
 - **Fix:** each exchange states up to which time the workers' events are complete, and settlement waits for that. **Test:** `TestSettlementWaitsForWorkerEventsInTransit`.
-- **Also:** two parts got 404 20 s after a starved process had seen them listed. A segment may leave its window 24 s after its save, and the rule counted from the recorded end of the part's upload, which that process recorded up to 1.8 s late.
-  It now counts from the upload's start, as for segments, and the evidence names that time. That this explains the two is likely, but not proven.
+- **Also:** two parts got 404 20 s after a starved process had seen them listed. The rule counted from the end of the part's upload, which that process recorded up to 1.8 s late. It now counts from the upload's start, as for segments.
+  But such 404s were the servers' fault: parts vanished early [after a late listing or a backlog](listed-parts-vanish-after-a-backlog.md), and [after a broadcast's end](last-parts-vanish-early.md). Which of them hit these two is not known.

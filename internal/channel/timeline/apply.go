@@ -40,7 +40,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		}
 		s := c.findSegment(record.Sequence)
 		s.entries[record.Rendition] = entry{decision: *record.decision, state: committed, listedAt: commit.ConfirmedAt}
-		if record.decision.gap == NoGap {
+		if s.recordListing(commit); record.decision.gap == NoGap {
 			c.recordBitrate(record.Rendition, s)
 		}
 	case KindTrim:
@@ -58,6 +58,11 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.applyDue(record.Sequence, commit)
 	case KindRelease:
 		c.isHeld = false
+		for _, s := range c.segments {
+			if s.sequence >= c.heldSequence {
+				s.recordListing(commit)
+			}
+		}
 	case KindAnnounce:
 		c.isAnnounced, c.sessions.announcedBroadcast = true, c.broadcast.name
 	case KindOpenSession:
@@ -102,9 +107,10 @@ func (c *Channel) applyTrim(firstSequence int64) {
 
 func (c *Channel) applyDue(nextSequence int64, commit Commit) {
 	for sequence := max(c.nextDueSequence, c.firstSequence); sequence < nextSequence; sequence++ {
-		entries := c.findSegment(sequence).entries
-		for rendition := range entries {
-			entries[rendition].listedAt = commit.ConfirmedAt
+		s := c.findSegment(sequence)
+		s.recordListing(commit)
+		for rendition := range s.entries {
+			s.entries[rendition].listedAt = commit.ConfirmedAt
 		}
 	}
 	c.nextDueSequence = nextSequence
@@ -126,7 +132,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
 		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.GetLadder())),
 	}
-	if c.open != nil {
+	if s.recordListing(commit); c.open != nil {
 		s.openedAt = c.open.openedAt
 	}
 	if isSeal {
@@ -142,6 +148,10 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	}
 	c.segments = append(c.segments, s)
 	c.recordBitrate(SourceIndex, s)
+}
+
+func (s *segment) recordListing(commit Commit) {
+	s.listedRevision, s.listedAt = commit.Revision, commit.ConfirmedAt
 }
 
 // recordSave restarts the publisher's timeouts.

@@ -124,7 +124,11 @@ type segment struct {
 	entries       []entry // By ladder index.
 	// lastPartRevision committed the last part of a sealed segment. It is 0 for others, and after a snapshot of a version below 5.
 	lastPartRevision int64
+	// listedRevision last added the segment to a playlist. It is 0 after a snapshot of a version below 5.
+	listedRevision int64
 
+	// listedAt is when listedRevision was committed. A successor's value is no earlier.
+	listedAt time.Duration
 	// savedAt is when the owner listed the source. A successor's value is no later.
 	savedAt time.Duration
 	// openedAt is when its first part was saved, or 0. It is not stored.
@@ -207,6 +211,7 @@ func (s *segment) codeFields(codec *wire.Codec) {
 	})
 	if codec.Version() >= 5 {
 		wire.Int(codec, &s.lastPartRevision)
+		wire.Int(codec, &s.listedRevision)
 	}
 }
 

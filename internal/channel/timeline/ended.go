@@ -62,18 +62,19 @@ func (c *Channel) applyOpenWindow(id WindowID, ladder media.NamedLadder) {
 	c.setLadder(ladder)
 }
 
-// getEndedListingDuration keeps the last parts readable for minListingDuration, since only their window can find them.
-func (c *Channel) getEndedListingDuration() time.Duration {
+// getDropInstant returns when an ended window, which has segments, expires. It keeps the last parts readable for
+// minListingDuration, since only their window can find them.
+func (c *Channel) getDropInstant() time.Duration {
 	if c.hadParts {
-		return minListingDuration + MaxResultTimeout
+		return max(c.activeAt+MaxResultTimeout, c.segments[len(c.segments)-1].listedAt) + minListingDuration
 	}
-	return endedListingDuration
+	return c.activeAt + endedListingDuration
 }
 
 // proposeWindowDrops removes the ended windows whose time has passed. After an outage or a takeover, viewers get reloadGrace.
 func (c *Channel) proposeWindowDrops(records []Record, now time.Duration) []Record {
 	for _, ended := range c.endedWindows {
-		dropAt := ended.activeAt + ended.getEndedListingDuration()
+		dropAt := ended.getDropInstant()
 		if ended.isOnlyContinued {
 			dropAt += minListingDuration
 		}

@@ -205,6 +205,7 @@ func (h *randomHistory) grantTakeoverGrace() {
 	for _, s := range c.segments {
 		s.savedAtError = min(now-s.savedAt, maxSavedAtError)
 	}
+	c.recoverListingTimes(now, h.findInstant)
 	for sequence := c.firstSequence; sequence <= c.GetNextSequence(); sequence++ {
 		if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
 			source.recoverPartDeadlines(now, false, h.findInstant)

@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -152,7 +153,22 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 		}
 	}
 	c.recoverPacing(now, findInstant)
+	c.recoverListingTimes(now, findInstant)
 	return jobs
+}
+
+// recoverListingTimes sets each listedAt to an upper bound. Segments become complete in order, so a later one bounds an undated one.
+func (c *Channel) recoverListingTimes(now time.Duration, findInstant FindInstantFunc) {
+	latest := now
+	for _, s := range slices.Backward(c.segments[:c.countCompleteSegments()]) {
+		if instant, isKnown := findInstant(s.listedRevision); isKnown && s.listedRevision != 0 {
+			latest = min(latest, instant+maxSavedAtError)
+		}
+		s.listedAt = latest
+	}
+	for _, ended := range c.endedWindows {
+		ended.recoverListingTimes(now, findInstant)
+	}
 }
 
 // ResumeSilence follows Recover if the change of owner was no outage for the channel's clients.

@@ -16,6 +16,8 @@ const (
 	minListingDuration = 6 * media.TargetDuration
 	// reloadGrace is how long the window's start stays after an outage, in which no client could reload.
 	reloadGrace = 3 * media.TargetDuration
+	// partRemovalGrace is how long a part stays readable after its tag has left the playlists (RFC 8216bis, 6.2.2).
+	partRemovalGrace = 3 * media.TargetDuration
 	// maxSavedAtError covers a failure that delays the heartbeat before a save, or the save's listing until the takeover.
 	maxSavedAtError = timing.Failover
 	// maxWindowLength bounds the state of a channel, and thereby its segment rate.
@@ -35,7 +37,10 @@ const (
 // of the window is committed, so it never moves backward with a change of owner.
 func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 	complete := c.segments[:c.countCompleteSegments()]
-	removalCount := max(countExpiredSegments(complete, now), c.countOutdatedSegments(complete, now))
+	removalCount := countExpiredSegments(complete, now)
+	// Parts are kept only while the next source still fits into maxWindowLength.
+	removalCount = min(removalCount, max(countSegmentsBeforeReadableParts(complete, now), len(c.segments)+1-maxWindowLength))
+	removalCount = max(removalCount, c.countOutdatedSegments(complete, now))
 	if !c.hasReached(c.trimmableAt, now) {
 		removalCount = min(removalCount, max(0, len(c.segments)-maxGraceLength))
 	}
@@ -44,7 +49,7 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 	}
 	if c.hasEndTag() && !c.hasRequestRecord && len(complete) > 0 {
 		removalCount = 0
-		if c.hasReached(c.activeAt+c.getEndedListingDuration(), now) { // An outage also restarts this period.
+		if c.hasReached(c.getDropInstant(), now) { // An outage also restarts this period.
 			removalCount = len(complete)
 		}
 	}
@@ -89,4 +94,23 @@ func countExpiredSegments(segments []*segment, now time.Duration) int {
 		}
 	}
 	return 0
+}
+
+// countSegmentsBeforeReadableParts returns the index of the first complete segment whose parts must stay readable. A part's URL
+// resolves only through the window, so RemovalGrace does not cover it. Its tag leaves once partListingDuration is listed after its segment.
+func countSegmentsBeforeReadableParts(segments []*segment, now time.Duration) int {
+	for index, s := range segments {
+		if len(s.Parts) == 0 {
+			continue
+		}
+		lastIndex, laterDuration := index, time.Duration(0)
+		for laterDuration < partListingDuration && lastIndex+1 < len(segments) {
+			lastIndex++
+			laterDuration += segments[lastIndex].Info.Duration
+		}
+		if laterDuration < partListingDuration || now < max(s.listedAt+minListingDuration, segments[lastIndex].listedAt+partRemovalGrace) {
+			return index
+		}
+	}
+	return len(segments)
 }
