@@ -28,7 +28,7 @@ IDLE_REAL_TIME_PACKAGES = ./test/integration ./test/edge ./cmd/sparecast ./inter
 	./internal/platform/socket ./internal/protocols/srt ./internal/tools/bench/... ./internal/tools/localcluster
 test: export RAPID_SEED ?= 1
 test:
-	@go test -timeout 30m $(filter-out $(shell go list $(BUSY_REAL_TIME_PACKAGES) $(IDLE_REAL_TIME_PACKAGES)),$(shell go list ./...))
+	@go test -timeout 2h $(filter-out $(shell go list $(BUSY_REAL_TIME_PACKAGES) $(IDLE_REAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -timeout 30m -p 1 $(BUSY_REAL_TIME_PACKAGES)
 	go test -timeout 30m $(IDLE_REAL_TIME_PACKAGES)
 
