@@ -624,3 +624,7 @@ Tests were added for the other two, and for three fixes that had none. Each fail
 ## Listing times after a takeover
 
 The model of a takeover's grace in `successor_test.go` also calls `recoverListingTimes`, which only keeps parts longer. No assertion changed.
+
+## A stopped server's spool
+
+`TestDrainLeavesRoomForNewFiles` no longer requires room for new files after the draining server has stopped. That left files with one copy, and `TestRepairAfterAnIncompleteDrainUsesTheWholeQuota` requires the opposite. No second reader has seen this, the change of `grantTakeoverGrace`, or the second reader's own tests.

@@ -84,6 +84,7 @@ func (s *server) admitResumption(ctx context.Context, target channel.Channel, br
 	if s.registry.IsLive(target.ID) {
 		return nil
 	}
+	s.waitForStart(ctx)
 	request := s.newAdmissionRequest(target, segmentSize)
 	request.Broadcast, request.Index = broadcast, index
 	return s.router.AdmitBroadcast(ctx, request)

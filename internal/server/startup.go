@@ -17,6 +17,11 @@ const startWaitTimeout = 2 * timing.Failure
 type startupAwareWriter struct{ *server }
 
 func (s startupAwareWriter) Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error) {
+	s.waitForStart(ctx)
+	return s.replica.Write(ctx, request)
+}
+
+func (s *server) waitForStart(ctx context.Context) {
 	if !s.isStarted.Load() {
 		select {
 		case <-s.startEnded:
@@ -24,5 +29,4 @@ func (s startupAwareWriter) Write(ctx context.Context, request replica.WriteRequ
 		case <-ctx.Done():
 		}
 	}
-	return s.replica.Write(ctx, request)
 }

@@ -9,7 +9,8 @@ went to 101% and stayed there after `server resume`, and later bans found no roo
 
 **Fix.**
 
-- A copy that only replaces that of a draining server, or of one that has stopped after its drain, may fill 90% of a limit. Repair after a failure may still use all of it.
+- A copy that only replaces that of a draining server may fill 90% of a limit. Repair after a failure or a stop may still use all of it.
+  At first the 90% also applied after the stop. An independent test, by a model, then found 10 of 108 files with one copy 40 s after SIGTERM (`TestRepairAfterAnIncompleteDrainUsesTheWholeQuota`).
 - A holder drops a surplus copy (`spool/surplus.go`). It marks the copy, two better ranked holders at full redundancy read theirs and confirm that they are eligible, and it removes the copy if the mark is still set.
   Any request that finds the copy clears the mark, so whoever has counted it, for another drop or for a drain, can rely on it. Denying a marked copy would be as safe, but would fail reads while the other holders are silent.
 - After three refusals by every target, a file counts in `files_without_room`, unless a working archive is about to take it. The status names the remedies. The command does so after about 4 s, and fails once nothing else remains.

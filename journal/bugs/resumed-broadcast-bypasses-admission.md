@@ -6,3 +6,4 @@
 - **Fix.** Any later index asks too, before its body is read, unless the server's registry shows the channel as live. The owner applies the limits only if the index would resume the broadcast, so a retry or a wrong index keeps its answer.
 - **Cost.** One call to the owner per upload until the channel's `started` event. An owner of 0.4.0 cannot tell a resumption from a wrong index, and under overload answers both with 503.
 - **Test.** `TestBroadcastThatResumesAfterItsTimeoutNeedsAdmission`.
+- **A regression of that fix,** found by an independent test, by a model: a starting server asked the owner before it had registered, and so refused uploads of a channel that was not announced yet. It now waits for its start, as writes do (`TestStartingServerHoldsAnUploadOfAChannelThatIsNotAnnouncedYet`).

@@ -98,3 +98,17 @@ func TestBroadcastThatResumesAfterItsTimeoutNeedsAdmission(t *testing.T) {
 		})
 	}
 }
+
+func TestStartingServerHoldsAnUploadOfAChannelThatIsNotAnnouncedYet(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		client, restarted := numberedClient{c, createChannel(c, "news")}, c.Servers[1]
+		restarted.Stop()
+		require.Equal(t, http.StatusCreated, client.uploadSegment(c.Servers[0], "first", 0, "", ""))
+		heal := PeerPartition.Inject(c, restarted)
+		restarted.Start()
+		time.Sleep(100 * time.Millisecond)
+		time.AfterFunc(100*time.Millisecond, heal)
+		require.Equal(t, http.StatusCreated, client.uploadSegment(restarted, "first", 1, "", ""))
+	})
+}

@@ -263,13 +263,9 @@ func (r *repairer) repairFile(ctx context.Context, current *situation, file *loc
 }
 
 // isCopyForDrain reports whether a file, whose copies on eligible servers are in spread, lacks a copy only because
-// its holder drains or has stopped after a drain.
+// its holder drains. Once that has stopped, the file needs the copy as after any failure.
 func (r *repairer) isCopyForDrain(ctx context.Context, current *situation, key string, spread redundancy.Spread) bool {
 	view := current.view
-	if down := slices.DeleteFunc(slices.Clone(view.Servers), cluster.Server.IsLive); len(down) > 0 &&
-		!slices.ContainsFunc(down, func(server cluster.Server) bool { return !server.IsDraining() }) {
-		return true
-	}
 	// A slow server is not asked, since each file would wait for it.
 	draining := slices.DeleteFunc(rankTargets(view, key), func(t target) bool { return t.State != cluster.StateDraining })
 	for t, err := range r.queryTargets(ctx, copyQuery, key, draining) {

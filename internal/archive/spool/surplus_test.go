@@ -83,14 +83,6 @@ func TestDrainLeavesRoomForNewFiles(t *testing.T) {
 			require.Equal(t, servers[2].CountUnderReplicated(), servers[2].CountFilesWithoutRoom())
 			require.NoError(t, servers[0].Put(t.Context(), "a/new/1", testContent, class))
 
-			for _, s := range servers {
-				editView(s, func(view *cluster.View) {
-					view.Servers[2].State, view.Servers[2].Reason = cluster.StateDown, cluster.ReasonDrain
-				})
-			}
-			time.Sleep(timing.Housekeeping)
-			require.NoError(t, servers[0].Put(t.Context(), "a/new/2", testContent, class), "the drained server has stopped")
-
 			setState(servers, servers[2], cluster.StateServing)
 			time.Sleep(timing.Housekeeping)
 			var copyCount int
@@ -98,7 +90,7 @@ func TestDrainLeavesRoomForNewFiles(t *testing.T) {
 				copyCount += len(s.ListLocalCopies())
 				require.Zero(t, s.CountFilesWithoutRoom()+s.CountUnderReplicated())
 			}
-			require.Equal(t, 2*(fileCount+2), copyCount)
+			require.Equal(t, 2*(fileCount+1), copyCount)
 		})
 	}
 }
@@ -124,6 +116,21 @@ func TestRepairAfterAFailureUsesTheWholeQuota(t *testing.T) {
 	testWithServers(t, []string{"", "", ""}, func(t *testing.T, servers []*testServer) {
 		putFiles(t, servers[0], 20, ClassMedia)
 		setState(servers, servers[2], cluster.StateDown)
+		startRepair(t, 0, servers[:2]...)
+		waitForRepair(t, timing.Session, servers[:2]...)
+		require.Equal(t, []int64{testQuota, testQuota}, listUsedBytes(servers[:2]))
+	})
+}
+
+// A server also counts as draining when it has stopped at a signal, or crashed during its drain.
+func TestRepairAfterAnIncompleteDrainUsesTheWholeQuota(t *testing.T) {
+	testWithServers(t, []string{"", "", ""}, func(t *testing.T, servers []*testServer) {
+		putFiles(t, servers[0], 20, ClassMedia)
+		for _, s := range servers {
+			editView(s, func(view *cluster.View) {
+				view.Servers[2].State, view.Servers[2].Reason = cluster.StateDown, cluster.ReasonDrain
+			})
+		}
 		startRepair(t, 0, servers[:2]...)
 		waitForRepair(t, timing.Session, servers[:2]...)
 		require.Equal(t, []int64{testQuota, testQuota}, listUsedBytes(servers[:2]))
