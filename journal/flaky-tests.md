@@ -130,3 +130,8 @@ Every failure is at 27 to 30 s, after the restart: mostly a stall of a few milli
 
 `TestLowLatencyViewersDoNotStallThroughSheddingAndItsEnd/large_workers` had one gap in the lowest rendition, at second 4, in one of four whole runs of its package on a saturated machine.
 It then passed 64 of 64 runs by itself. It failed 1 of 211 runs in release 0.4.0 too, and is still not traced.
+
+## The metadata store on four cores
+
+With `-parallel 32` on four cores, beside other load, two tests failed once each in five runs of `internal/cluster/etcd`. `TestClientConformsOverMutualTLS` had a list that took over 3 s, and in `TestGroupRestartsAlthoughASnapshotOutlastsTheLeaderlessTimeout` the member was stopped during its snapshot.
+A member whose reports are 2.5 s late makes the others restart, which would explain the second, but that run kept no log. Sixteen further runs of the package in the same way passed, as did 48 of that test at once. It now logs the reason for each restart.

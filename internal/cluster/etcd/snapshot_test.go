@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -185,6 +186,7 @@ func TestGroupRestartsAlthoughASnapshotOutlastsTheLeaderlessTimeout(t *testing.T
 	var hasStarted atomic.Bool
 	interruptions := make(chan error, 1)
 	servers = startServers(t, specs, func(o *Options) {
+		o.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("server", o.Name) // It has the reason for each restart.
 		o.beforeInstall = func(i *instance) {
 			if hasStarted.Swap(true) {
 				return
