@@ -135,3 +135,8 @@ It then passed 64 of 64 runs by itself. It failed 1 of 211 runs in release 0.4.0
 
 With `-parallel 32` on four cores, beside other load, two tests failed once each in five runs of `internal/cluster/etcd`. `TestClientConformsOverMutualTLS` had a list that took over 3 s, and in `TestGroupRestartsAlthoughASnapshotOutlastsTheLeaderlessTimeout` the member was stopped during its snapshot.
 A member whose reports are 2.5 s late makes the others restart, which would explain the second, but that run kept no log. Sixteen further runs of the package in the same way passed, as did 48 of that test at once. It now logs the reason for each restart.
+
+## Two edges on one port
+
+A case of `test/players/edge.test.js` failed once in CI. Its nginx had logged "Address already in use" and no request, so another case's edge had answered.
+The concurrent cases each drew a free port and closed it before nginx started, and the kernel offered one twice. `findFreeAddress` now returns no port twice.

@@ -77,6 +77,9 @@ export function listChildren(pid) {
   return childPids.map((childPid) => ({pid: Number(childPid), command: readProcessFile(childPid, 'cmdline')}));
 }
 
+/** The kernel may offer a port again before its first user listens on it. */
+const assignedPorts = new Set();
+
 /** No connection has this host as its source, so none can take the port before its listener starts. */
 export async function findFreeAddress() {
   const host = '127.0.0.3';
@@ -84,5 +87,7 @@ export async function findFreeAddress() {
   await new Promise((resolve) => server.listen(0, host, resolve));
   const {port} = server.address();
   await new Promise((resolve) => server.close(resolve));
+  if (assignedPorts.has(port)) return findFreeAddress();
+  assignedPorts.add(port);
   return `${host}:${port}`;
 }
