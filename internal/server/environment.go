@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -27,7 +28,8 @@ type Environment struct {
 	ReadFile       func(path string) ([]byte, error)
 	ReplaceFile    func(path string, data []byte) error // Atomic.
 	OpenMetadata   func(etcd.Options) (Metadata, error)
-	CountSentBytes func() int64 // Of all connections.
+	CountSentBytes func() int64          // Of all connections.
+	LimitHeap      func(heapBytes int64) // Applies to the whole process.
 	Machine        Machine
 	BootID         uint64           // See cluster.Server.
 	ReloadSignals  <-chan os.Signal // Optional; receives SIGHUP.
@@ -74,6 +76,8 @@ func openEnvironment() (Environment, error) {
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
 		ReadFile: os.ReadFile, ReplaceFile: atomicfile.Replace, BootID: host.ReadBootID(), ReloadSignals: reloadSignals,
 		CountSentBytes: socket.CountSentBytes, WaitForIdleProcessor: idleWaiter.WaitForIdleProcessor,
+		// GOMEMLIMIT may be lower.
+		LimitHeap: func(heapBytes int64) { debug.SetMemoryLimit(min(heapBytes, debug.SetMemoryLimit(-1))) },
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {

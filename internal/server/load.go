@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
@@ -64,7 +63,7 @@ func (s *server) buildAdmission() (err error) {
 	if c.bufferBytes < int64(s.config.Storage.MemoryLimit) {
 		s.logger.Warn("storage.memory_limit is reduced to fit the machine or cgroup", "bytes", c.bufferBytes)
 	}
-	debug.SetMemoryLimit(min(c.heapBytes, debug.SetMemoryLimit(-1))) // GOMEMLIMIT may be lower.
+	s.environment.LimitHeap(c.heapBytes)
 
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {

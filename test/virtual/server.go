@@ -58,6 +58,7 @@ func (s *Server) Start() {
 			return s.cluster.group.connect(options, metadata, process, s.getSyncLatency), nil
 		},
 		CountSentBytes: s.Host.CountSentBytes, Machine: idleMachine{},
+		LimitHeap:     func(int64) {}, // All clusters share the process.
 		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(s.ClockError.Load())) },
 	}
 	ctx, stop := context.WithCancel(context.Background())
