@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Sparecast
-  version: 0.4.0
+  version: 0.5.0
   summary: Live transcoding to HLS on preemptible workers.
   description: |
     Any server accepts any request. An error is JSON with an `error` field. Status 503 means that the

@@ -40,7 +40,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: worker
-          image: registry.example/sparecast:0.4.0
+          image: registry.example/sparecast:0.5.0
           args:
             - worker
             - --server=https://sparecast.example:8100

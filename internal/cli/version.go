@@ -11,7 +11,7 @@ import (
 )
 
 // release is also read by the Makefile.
-const release = "0.4.0"
+const release = "0.5.0"
 
 // version is set by the Makefile, to the same value as in the package.
 var version string
