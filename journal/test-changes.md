@@ -628,3 +628,7 @@ The model of a takeover's grace in `successor_test.go` also calls `recoverListin
 ## A stopped server's spool
 
 `TestDrainLeavesRoomForNewFiles` no longer requires room for new files after the draining server has stopped. That left files with one copy, and `TestRepairAfterAnIncompleteDrainUsesTheWholeQuota` requires the opposite. No second reader has seen this, the change of `grantTakeoverGrace`, or the second reader's own tests.
+
+## An SRT stream that waits
+
+The expected failure `TestSRTStreamIsReadHoweverLongItWaits` required a queue without a bound, which no server has. `TestCallerIsDisconnectedBeforeUnreadPacketsAreLost` replaces it: every packet that the server has acknowledged is read, and the caller gets an error.

@@ -16,7 +16,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // reportRouter opens every session, and passes on the reports.
@@ -88,10 +87,6 @@ func requireSRTIsRead(t *testing.T, duration time.Duration) {
 
 func TestSRTStreamIsReadWhileItWaitsBehindAPacedFile(t *testing.T) {
 	requireSRTIsRead(t, 80*time.Second)
-}
-
-func TestSRTStreamIsReadHoweverLongItWaits(t *testing.T) {
-	knownbug.ExpectFailure(t, "the reader is blocked after", func(t *testing.T) { requireSRTIsRead(t, 10*time.Minute) })
 }
 
 func TestLostSRTConnectionIsNoRefusal(t *testing.T) {

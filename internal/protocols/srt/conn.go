@@ -14,12 +14,15 @@ import (
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
-	"github.com/datarhei/gosrt/packet"
 )
 
-// queueLength packets are 28 s of a 6 Mbit/s stream. SRT has no flow control in live mode, and gosrt
-// discards acknowledged packets while its read queue is full, and all unread ones when it closes.
-const queueLength = 16 << 10
+// maxUnreadPackets are 73 s of a 6 Mbit/s stream. SRT has no flow control in live mode, and gosrt discards
+// acknowledged packets while its read queue is full, and all unread ones when it closes. So a Conn takes
+// every packet at once, and disconnects a caller that exceeds this limit.
+const maxUnreadPackets = 42_000
+
+var errBacklog = fmt.Errorf("SRT caller was disconnected because %d packets waited to be saved; "+
+	"send in real time, or with takeover=true if an earlier stream is still being saved", maxUnreadPackets)
 
 // Conn is the transport stream of one caller. Its reader must close it if the caller sends only control packets.
 type Conn struct {
@@ -31,20 +34,21 @@ type Conn struct {
 	answers        answerTracker
 	controlCount   atomic.Uint64 // Keepalives and answers to acknowledgements.
 	packetCount    atomic.Uint64 // Taken from gosrt so far.
-	queue          chan packet.Packet
+	queue          *packetQueue
 	receiveContext context.Context
 	stopReceiving  context.CancelCauseFunc
 	unread         bytes.Buffer
 }
 
 func newConn(inner gosrt.Conn, hook *shutdownHook, onCleanEnd func()) *Conn {
-	c := &Conn{conn: inner, hook: hook, onCleanEnd: onCleanEnd, queue: make(chan packet.Packet, queueLength)}
+	c := &Conn{conn: inner, hook: hook, onCleanEnd: onCleanEnd, queue: newPacketQueue()}
 	enlargeReadQueue(inner)
 	c.receiveContext, c.stopReceiving = context.WithCancelCause(context.Background())
 	hook.conns.Store(inner.SocketId(), c)
 	go func() {
-		defer close(c.queue)
 		c.stopReceiving(c.receivePackets())
+		c.queue.close()
+		_ = inner.Close() // The reader may be far behind, and gosrt would acknowledge packets until then.
 	}()
 	return c
 }
@@ -53,10 +57,18 @@ func newConn(inner gosrt.Conn, hook *shutdownHook, onCleanEnd func()) *Conn {
 func (c *Conn) receivePackets() error {
 	const checkInterval = 250 * time.Millisecond
 	var arrivedCount uint64
+	var isOverLimit bool
 	// Silence is counted in checks, so that a pause of this process does not look like it.
 	for silentTime := time.Duration(0); ; silentTime += checkInterval {
 		if err := c.checkHeldPackets(); err != nil {
 			return err
+		}
+		if !isOverLimit && c.queue.countPackets() >= maxUnreadPackets && !c.hasShutDown.Load() {
+			isOverLimit = true
+			go func() {
+				c.ReleasePackets(c.receiveContext)
+				_ = c.conn.Close()
+			}()
 		}
 		statistics := c.getStatistics()
 		if count := statistics.Accumulated.PktRecv + c.controlCount.Load(); count != arrivedCount {
@@ -76,6 +88,8 @@ func (c *Conn) receivePackets() error {
 			return errCallerTimeout
 		case errors.Is(c.conn.CloseReason(), gosrt.ErrPeerShutdown):
 			return io.EOF
+		case isOverLimit:
+			return errBacklog
 		default:
 			return fmt.Errorf("SRT connection ended: %w", cmp.Or(c.conn.CloseReason(), net.ErrClosed))
 		}
@@ -87,21 +101,17 @@ func (c *Conn) receivePacket() error {
 	if err != nil {
 		return err
 	}
-	select {
-	case c.queue <- received:
-		c.packetCount.Add(1)
-		return nil
-	case <-c.receiveContext.Done():
-		return net.ErrClosed
-	}
+	c.queue.pushPacket(received)
+	c.packetCount.Add(1)
+	return nil
 }
 
 // Read omits the payloads that were lost, so the stream may resume at any byte. It returns io.EOF only
 // after the caller's shutdown message.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	for c.unread.Len() == 0 {
-		received, isOpen := <-c.queue
-		if !isOpen {
+		received := c.queue.popPacket()
+		if received == nil {
 			return 0, context.Cause(c.receiveContext)
 		}
 		c.unread.Write(received.Data())

@@ -48,7 +48,7 @@ func (c *Conn) ReleasePackets(ctx context.Context) {
 	statistics, maxLead := c.getStatistics(), c.GetLatency()+margin
 	nowMicroseconds := fields.FieldByName("tsbpdTimeBase").Uint() + statistics.MsTimeStamp*1000
 
-	// The timeout is for a blocked reader, and for packets that gosrt counts and then discards.
+	// The timeout is for packets that gosrt counts and then discards.
 	ctx, cancel := context.WithTimeout(ctx, maxLead)
 	defer cancel()
 	for lead := time.Duration(0); c.packetCount.Load() < statistics.Accumulated.PktRecvUnique && cmp.Or(ctx.Err(), c.receiveContext.Err()) == nil; {
