@@ -1,12 +1,10 @@
 package virtual
 
 import (
-	"net/http"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
@@ -27,32 +25,6 @@ func TestStandbyRepeatsNoListedFrame(t *testing.T) {
 			previous := segments[slices.IndexFunc(segments, func(s listedSegment) bool { return s.encoder == first.encoder })-1]
 			repeatedCount := previous.frameIndex + previous.frameCount - first.frameIndex
 			require.LessOrEqual(t, repeatedCount, 0, "the standby repeats %d frames", repeatedCount)
-		})
-	})
-}
-
-// See journal/bugs/quarantined-worker-joins-other-server.md.
-func TestEveryServerRefusesAQuarantinedWorkerAtOnce(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, `\d+ servers admit the quarantined worker`, func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			time.Sleep(2 * time.Second)
-			admittingCount := 0
-			for _, first := range c.Servers {
-				workerName := "faulty-" + first.Name
-				connection, status := dialSession(t, c, first, workerName)
-				require.Equal(t, http.StatusSwitchingProtocols, status)
-				require.NoError(t, connection.Write(t.Context(), websocket.MessageBinary, []byte("malformed heartbeat")))
-				time.Sleep(50 * time.Millisecond)
-				_ = connection.CloseNow()
-				require.Equal(t, http.StatusForbidden, requestSession(t, c, first, workerName))
-				for _, s := range c.Servers {
-					if requestSession(t, c, s, workerName) == http.StatusSwitchingProtocols {
-						admittingCount++
-					}
-				}
-			}
-			require.Zero(t, admittingCount, "%d servers admit the quarantined worker", admittingCount)
 		})
 	})
 }

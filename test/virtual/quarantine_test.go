@@ -131,3 +131,26 @@ func restartAllServers(c *Cluster, fault Fault) {
 		c.WaitUntil(s.Name+" is ready", func() bool { return c.IsReady(s) })
 	}
 }
+
+func TestEveryServerRefusesAQuarantinedWorkerAtOnce(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		time.Sleep(2 * time.Second)
+		admittingCount := 0
+		for _, first := range c.Servers {
+			workerName := "faulty-" + first.Name
+			connection, status := dialSession(t, c, first, workerName)
+			require.Equal(t, http.StatusSwitchingProtocols, status)
+			require.NoError(t, connection.Write(t.Context(), websocket.MessageBinary, []byte("malformed heartbeat")))
+			time.Sleep(50 * time.Millisecond)
+			_ = connection.CloseNow()
+			require.Equal(t, http.StatusForbidden, requestSession(t, c, first, workerName))
+			for _, s := range c.Servers {
+				if requestSession(t, c, s, workerName) == http.StatusSwitchingProtocols {
+					admittingCount++
+				}
+			}
+		}
+		require.Zero(t, admittingCount, "%d servers admit the quarantined worker", admittingCount)
+	})
+}

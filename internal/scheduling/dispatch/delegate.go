@@ -33,6 +33,7 @@ type delegation struct {
 // RegisterPeerRoutes registers the routes to which other servers delegate jobs and checks, and forward results.
 func (d *Dispatcher) RegisterPeerRoutes(router httpapi.Router) {
 	delegateMethod.Handle(router, d.addDelegatedJobs)
+	announceQuarantinesMethod.Handle(router, d.receiveQuarantines)
 	verifyMethod.Handle(router, d.serveVerifyRequest)
 	router.HandleFunc("PUT "+forwardedResultPath, d.serveForwardedResults)
 }

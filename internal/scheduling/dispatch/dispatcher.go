@@ -144,6 +144,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
 			}
+			d.announceQuarantines(ctx, &routines)
 			d.startDueRuns(ctx, &routines)
 			checks, trials := d.takeDueChecks()
 			for _, s := range trials {

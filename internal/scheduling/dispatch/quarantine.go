@@ -1,10 +1,13 @@
 package dispatch
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -12,8 +15,8 @@ import (
 
 const (
 	quarantineDuration = 10 * time.Minute
-	// quarantineCloseDelay keeps a quarantined worker's stream open until the other servers know the quarantine.
-	// Otherwise the worker would join one of them at once, and publish its results there.
+	// quarantineCloseDelay keeps a quarantined worker's stream open until the controller has told the servers
+	// that missed the announcement. Otherwise the worker could join one of them at once, and publish its results there.
 	quarantineCloseDelay = timing.Failover
 	// maxQuarantinedWorkers bounds the list of one server. Beyond it, disable the pool.
 	maxQuarantinedWorkers = 1000
@@ -21,6 +24,9 @@ const (
 	// is not adopted, or servers would prolong each other's copies for ever.
 	maxReportAge = timing.Session
 )
+
+// announceQuarantinesMethod fails on a server of release 0.4.0.
+var announceQuarantinesMethod = peer.Method[[]Quarantine, struct{}]("/peer/v1/dispatch/quarantines")
 
 // WorkerName identifies a worker across its restarts.
 type WorkerName struct {
@@ -38,6 +44,8 @@ type Quarantine struct {
 type quarantine struct {
 	endTimes map[WorkerName]time.Duration
 	remote   map[WorkerName]bool // Listed by the controller. Servers of release 0.3.0 report no remaining time.
+	// unannounced lists the quarantines that this server has begun since announceQuarantines last ran.
+	unannounced []Quarantine
 }
 
 func (q *quarantine) checkWorker(identity workerproto.Identity) error {
@@ -77,11 +85,42 @@ func (q *quarantine) removeExpired(now time.Duration) {
 // quarantineWorker ends a worker's session and refuses it from now on. The caller holds the mutex.
 func (d *Dispatcher) quarantineWorker(identity workerproto.Identity, cause error) {
 	d.logger.Warn("worker quarantined", "pool", identity.Pool, "worker", identity.Name, "cause", cause)
-	d.quarantine.setEndTime(WorkerName{Pool: identity.Pool, Name: identity.Name}, monotonic.Now()+quarantineDuration)
+	name := WorkerName{Pool: identity.Pool, Name: identity.Name}
+	d.quarantine.setEndTime(name, monotonic.Now()+quarantineDuration)
+	if len(d.quarantine.unannounced) < maxQuarantinedWorkers {
+		d.quarantine.unannounced = append(d.quarantine.unannounced, Quarantine{WorkerName: name, Remaining: quarantineDuration})
+	}
 	if s := d.sessionsByIdentity[identity]; s != nil {
 		d.removeSession(s, endReasonQuarantined)
 		time.AfterFunc(quarantineCloseDelay, s.stream.Close)
 	}
+}
+
+// announceQuarantines sends the new quarantines to all other servers, in one call each. A server that fails to
+// answer learns them from the controller.
+func (d *Dispatcher) announceQuarantines(ctx context.Context, routines *sync.WaitGroup) {
+	d.mutex.Lock()
+	quarantines := d.quarantine.unannounced
+	d.quarantine.unannounced = nil
+	d.mutex.Unlock()
+	if len(quarantines) == 0 {
+		return
+	}
+	view, _ := d.options.Membership.GetView()
+	for _, server := range view.Servers {
+		if server.ID != view.Self {
+			routines.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, timing.Failure)
+				defer cancel()
+				_, _ = announceQuarantinesMethod.Call(ctx, d.options.PeerClient, server.PeerURL, quarantines)
+			})
+		}
+	}
+}
+
+func (d *Dispatcher) receiveQuarantines(_ context.Context, quarantines []Quarantine) (struct{}, error) {
+	d.AdoptQuarantines(quarantines)
+	return struct{}{}, nil
 }
 
 // SetRemoteQuarantine replaces the list of workers that other servers have quarantined.
@@ -100,9 +139,18 @@ func (d *Dispatcher) AdoptQuarantines(quarantines []Quarantine) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
+	var hasAdopted bool
 	for _, reported := range quarantines {
 		if endTime := now + reported.Remaining; endTime > max(now, d.quarantine.endTimes[reported.WorkerName])+maxReportAge {
 			d.quarantine.setEndTime(reported.WorkerName, endTime)
+			hasAdopted = true
+		}
+	}
+	if hasAdopted { // A worker may have moved here before its verdict.
+		for _, s := range d.sessions {
+			if d.quarantine.checkWorker(s.identity) != nil {
+				d.closeSession(s, endReasonQuarantined)
+			}
 		}
 	}
 }

@@ -36,6 +36,15 @@ func TestAdoptedQuarantineIsNotProlongedByItsEchoes(t *testing.T) {
 	require.LessOrEqual(t, quarantines[0].Remaining, time.Minute)
 }
 
+func TestAdoptedQuarantineEndsTheWorkersSessionAtOnce(t *testing.T) {
+	c := startCluster(t)
+	server := c.servers[0]
+	c.startWorker("one", &testWorker{})
+	require.Equal(t, 1, server.countWorkers())
+	server.AdoptQuarantines([]dispatch.Quarantine{{WorkerName: dispatch.WorkerName{Pool: poolName, Name: "one"}, Remaining: time.Minute}})
+	require.Zero(t, server.countWorkers())
+}
+
 func TestServerAdmitsNoWorkerBeforeItKnowsTheQuarantines(t *testing.T) {
 	var hasStatus atomic.Bool
 	c := startCluster(t, func(o *dispatch.Options) { o.HasClusterStatus = hasStatus.Load })
@@ -76,7 +85,7 @@ func TestQuarantinedWorkerJoinsNoOtherServerBeforeItsQuarantineArrives(t *testin
 	c := startCluster(t)
 	c.startPool(&pictureEncoder{hasWrongPictures: true}, &pictureEncoder{}, &pictureEncoder{})
 	require.Len(t, c.servers[0].GetStatus().Quarantined, 1)
-	time.Sleep(3 * timing.Report) // Longer than a failover of the worker. This cluster has no controller to spread the quarantine.
+	time.Sleep(3 * timing.Report) // Longer than a failover of the worker. This cluster has no controller, and refuses the announcement for its lack of a peer token.
 	require.Equal(t, 2, c.servers[1].countWorkers()+c.servers[2].countWorkers())
 }
 
