@@ -109,7 +109,7 @@ type Options struct {
 // Open sends no request, so that a server starts while its archive is unavailable.
 func Open(location Location, options Options) (Bucket, error) {
 	if location.Directory != "" {
-		return openDirectory(location)
+		return openDirectory(location), nil
 	}
 	return openS3(location, options)
 }

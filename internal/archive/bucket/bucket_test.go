@@ -69,6 +69,21 @@ func TestSharedDirectoryIsUnavailableUntilItIsMounted(t *testing.T) {
 	requireContract(t, b)
 }
 
+func TestDirectoryBehindADanglingLinkOpensAndIsUnavailable(t *testing.T) {
+	for _, suffix := range []string{"", "/archive"} {
+		link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "unmounted")
+		require.NoError(t, os.Symlink(target, link))
+		b := openURL(t, "file://"+link+suffix, "")
+		for _, err := range []error{b.Put(t.Context(), "a/1/x", []byte("x")), b.Check(t.Context(), "a/1/x")} {
+			require.ErrorContains(t, err, "creating it at the server's start failed")
+			require.NotErrorIs(t, err, ErrNotFound)
+		}
+		require.NoDirExists(t, target)
+		require.NoError(t, os.MkdirAll(target+suffix, 0o700))
+		requireContract(t, b)
+	}
+}
+
 func TestTLSAndRedaction(t *testing.T) {
 	memory := new(s3test.Memory)
 	server := httptest.NewTLSServer(memory)

@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive/transfer"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // maxSystemCalls bounds the threads that a hung filesystem can block.
@@ -18,16 +21,24 @@ const maxSystemCalls = 128
 
 // directoryBucket never creates its root after openDirectory, and is unavailable without it.
 type directoryBucket struct {
-	root  string
-	slots chan struct{} // Semaphore.
+	root        string
+	creationErr error         // Of openDirectory.
+	slots       chan struct{} // Semaphore.
 }
 
-func openDirectory(location Location) (Bucket, error) {
+// openDirectory does not fail, since live channels need no archive. The operations report a root that it could not create.
+func openDirectory(location Location) Bucket {
 	b := &directoryBucket{root: location.Directory, slots: make(chan struct{}, maxSystemCalls)}
 	if location.IsShared {
-		return b, nil
+		return b
 	}
-	return b, os.MkdirAll(b.root, 0o700)
+	result := make(chan error, 1)
+	go func() { result <- os.MkdirAll(b.root, 0o700) }()
+	select {
+	case b.creationErr = <-result:
+	case <-time.After(timing.Failover): // The filesystem hangs.
+	}
+	return b
 }
 
 // runOperation returns when ctx ends, even if operation still waits for the filesystem.
@@ -44,6 +55,8 @@ func (b *directoryBucket) runOperation(ctx context.Context, operation func() err
 		if errors.Is(err, fs.ErrNotExist) {
 			if _, err = os.Stat(b.root); err == nil {
 				err = ErrNotFound
+			} else if b.creationErr != nil {
+				err = fmt.Errorf("%w; creating it at the server's start failed: %w", err, b.creationErr)
 			}
 		}
 		result <- err
