@@ -4,11 +4,13 @@
 package recording
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -242,12 +244,30 @@ func (l *Log) splitRecording(c *timeline.Channel, r *Recording, nextID ID) {
 	if sequence == r.FirstSequence {
 		r.ID, r.FormerIDs = nextID, append(slices.Clip(r.FormerIDs), id)
 		return
+	} else if !c.IsLive() {
+		completeRecording(c, r)
+		return
 	}
 	r.EndSequence = sequence
 	if next := l.startRecording(c, Change{Kind: changeSplit, Recording: nextID, Sequence: sequence}); next != nil {
 		if next.EndSequence, next.Ban = endSequence, ban; endSequence != 0 {
 			next.FormerIDs = []ID{id}
 		}
+	}
+}
+
+// completeRecording gives r the incomplete segments of an ended broadcast, without the files that the log does not
+// determine yet. The dropped records may have given those other bytes.
+func completeRecording(c *timeline.Channel, r *Recording) {
+	r.EndSequence, r.Variants = cmp.Or(r.EndSequence, c.GetNextSequence()), mergeVariants(r.Variants, listVariants(c))
+	for sequence := r.GetNextSequence(); sequence < r.EndSequence; sequence++ {
+		segment := describeSegment(c, sequence)
+		for index, track := range segment.Tracks {
+			if segment.Tracks[segment.FindTrack(track.Supplier)].Gap != timeline.NoGap {
+				segment.Tracks[index].Supplier, segment.LiveNames[index] = media.SourceName, ""
+			}
+		}
+		r.Pending = append(r.Pending, segment)
 	}
 }
 
