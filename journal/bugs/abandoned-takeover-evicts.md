@@ -12,5 +12,6 @@
 An independent test of the proxies, by a model, stalled the balancer's link to a server for 6 s. All four takeovers whose clients had left after 1 s evicted the live publisher, because HAProxy kept its own connection open.
 Takeovers with a start revision now have a backend with `abortonclose`. The test is `TestBalancerPassesOnTheCloseOfAnAbandonedTakeover`. The cost is one more backend.
 
-**Open.** HAProxy 2.6 does not notice the close of an HTTP/1.1 client whose whole request arrived in its first read, of up to 40 KB: with a body of 7 bytes, that test failed 3 of 3 runs.
-The option on the frontend might, but could also abort FFmpeg's short uploads, so it was not tried. The start revision's age cannot decide, because a live input may take any time to give its first segment.
+HAProxy 2.6 still missed the close of an HTTP/1.1 client whose whole request arrived in its first read, of up to 40 KB, which precedes the choice of a backend.
+So the frontend has the option too, through its defaults. It aborts no other upload: `TestBalancerCompletesAnUploadWhoseClientHasClosed`.
+The start revision's age could not decide, because a live input may take any time to give its first segment.

@@ -27,9 +27,8 @@ func newTLSClient(sessions tls.ClientSessionCache) *http.Client {
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
 }
 
-// A client that only writes, as FFmpeg does, would reset the connection at its close if anything were unread.
-func TestBalancerSendsAPublisherNothingAfterTheHandshake(t *testing.T) {
-	t.Parallel()
+// enableTLS gives the balancer a self-signed certificate.
+func enableTLS(t *testing.T) func(*exec.Cmd) {
 	issuer := httptest.NewTLSServer(nil)
 	defer issuer.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
@@ -37,9 +36,15 @@ func TestBalancerSendsAPublisherNothingAfterTheHandshake(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "balancer.pem")
 	require.NoError(t, os.WriteFile(path, slices.Concat(
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
-	addresses := startCustomBalancer(t, func(http.ResponseWriter, *http.Request) {}, func(command *exec.Cmd) {
+	return func(command *exec.Cmd) {
 		command.Env = append(command.Env, "LB_CERTIFICATE="+path, "LB_RTMPS_BIND="+reserveAddress(t))
-	})
+	}
+}
+
+// A client that only writes, as FFmpeg does, would reset the connection at its close if anything were unread.
+func TestBalancerSendsAPublisherNothingAfterTheHandshake(t *testing.T) {
+	t.Parallel()
+	addresses := startCustomBalancer(t, func(http.ResponseWriter, *http.Request) {}, enableTLS(t))
 
 	sessions := tls.NewLRUClientSessionCache(1)
 	conn, err := tls.Dial("tcp", addresses[0], &tls.Config{InsecureSkipVerify: true, ServerName: "balancer", ClientSessionCache: sessions}) //nolint:gosec // Likewise.
