@@ -1108,7 +1108,7 @@ paths:
           schema: {type: boolean, default: true}
         - name: replaces_original
           in: query
-          description: Confirms that the clusters of this and all earlier restores are gone. Until 24 hours later, no restored recording is purged. Without it, a cluster with another secret does not get the backup's `webhook.url`. The backup may have only its `version`.
+          description: Confirms that the clusters of this and all earlier restores are gone. Until 24 hours later, no restored recording is purged. Without it, a new or emptied cluster does not get the backup's `webhook.url`. The backup may have only its `version`.
           schema: {type: boolean, default: false}
       requestBody:
         required: true
@@ -1519,6 +1519,7 @@ components:
           description: The IDs that each channel with signed media has had. A restored channel gets a new one, and still accepts these in a playback token's `channel_id`.
           additionalProperties: {type: array, maxItems: 8, items: {type: string}}
         channel_origins: {type: object, additionalProperties: {type: string}, description: Identifies each channel across restores and key rotations.}
+        deleted_channels: {type: object, additionalProperties: {type: string}, description: "The IDs of the channels that were deleted in the last day, by name. One that a recovery has revived is a conflict, and `overwrite` deletes it again."}
         archive_retention_days: {type: integer, description: "The value in effect. A restore treats it as a setting if the cluster's is shorter."}
         cluster_secret_fingerprint: {type: string, description: Tells whether a restore keeps the SRT passphrases.}
         usage:
@@ -1605,6 +1606,7 @@ components:
         has_quorum: {type: boolean}
         starting: {type: boolean, description: "The server has not joined the cluster yet, and its counts are 0."}
         load_age_seconds: {type: number, description: "The age of the capacity, demand, cut line and pools."}
+        webhook_withheld: {type: boolean, description: No events are sent until a restore with `replaces_original`.}
         setting_conflicts:
           type: array
           description: Cluster-wide settings that differ between servers, as during a rolling restart. A digest replaces a list or a secret.

@@ -15,7 +15,7 @@ After [hot channels](hot-channels.md) and [the memory of responses](response-mem
 | Thumbnails | One call to a holder and one copy per request, uncounted, and not paced on the link | Shared calls, counted and paced | `TestConcurrentReadsShareTheirCallsToAHolder` |
 | Offline channels | Waiters poll every 200 ms. | Unchanged: at most half of the requests, for 4 s | |
 | `cache-scope`, the watch page | Nothing is held per request. The page's files are not paced on the link. | Unchanged | |
-| An admin's MP4 and export | Not counted in memory | Open: they need an admin token. | `TestUnreadExportsStayWithinTheMemoryLimit`, an expected failure |
+| An admin's MP4 and export | Not counted in memory | [A budget of their own](bugs/exports-exceed-memory-limit.md) | `TestUnreadExportsStayWithinTheMemoryLimit` |
 
 ## Measurements
 

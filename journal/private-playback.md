@@ -55,9 +55,9 @@ So a public segment costs about 15 µs more, and at most once a second one reque
 
 | Limit | Why |
 | --- | --- |
-| A site's token without `channel_id` admits to a later channel of that name. | Its bytes are the same as those of a token for the later channel, so an origin can only refuse both. `iat` is optional, and a restore creates channels anew. The cluster's own tokens have the claim, as does the manual's sample. |
-| nginx's critical errors quote the request, with its token. | nginx appends the request line to every message about a request, and no directive changes it. Discarding that log would hide a full cache disk. |
-| Another CDN keeps public segments for 5 minutes after a ban. | It asks no origin for a hit. A shorter `max-age` only trades the delay for misses; the manual names the purge. |
+| A site's token without `channel_id` admits to a later channel of that name. | Its bytes are the same as those of a token for the later channel, so an origin can only refuse both. Only an `iat` before the predecessor's deletion tells them apart, and is refused if the name was reused within a day (`TestTokenFromBeforeADeletionAdmitsToNoLaterChannel`). The cluster's own tokens have the claim, as does the manual's sample. |
+| nginx's critical errors quote the request, with its token. | nginx appends the request line to every message about a request, and no directive changes it. nginx 1.22 refuses `error_log` inside `if` and with `if=`, so requests with a token cannot have another log. Discarding that log would hide a full cache disk. |
+| Another CDN keeps public segments for 5 minutes after a ban. | It asks no origin for a hit. With a `max-age` of 5 s, each cache would ask again for a segment about four times while it is listed, and for a recording's at nearly every view. The playlists answer 410, so only those who have a segment's URL still get it. The manual names the purge. |
 | A recovery from one member's disk can lose recent bans. | The commit exists on no remaining disk. That recovery needs `accept_data_loss`. |
 
 `TestEdgeLogsNoTokenAtACacheError` and `TestSharedCacheRevalidatesASegmentWithin5Seconds` show the second and third, and are expected to fail.

@@ -632,3 +632,7 @@ The model of a takeover's grace in `successor_test.go` also calls `recoverListin
 ## An SRT stream that waits
 
 The expected failure `TestSRTStreamIsReadHoweverLongItWaits` required a queue without a bound, which no server has. `TestCallerIsDisconnectedBeforeUnreadPacketsAreLost` replaces it: every packet that the server has acknowledged is read, and the caller gets an error.
+
+## Channels in one restore
+
+The expected failure `TestBatchesOfChannelsAreBounded` required batches of channels, which [were rejected](bugs/large-backup-cannot-be-restored.md). `TestLimitOfARestoreGrowsWithTheMemory` replaces it. No second reader has seen this.

@@ -31,18 +31,25 @@ func (r *recorder) markBannedItems(windows recording.WindowRange) error {
 	if err := r.catalog.Confirm(r.ctx); err != nil {
 		return err
 	}
+	err := r.withdrawWindows(r.ctx, r.item.Channel, windows)
+	r.areBansMarked = err == nil
+	return err
+}
+
+// listViewerItems returns a channel's recordings and clips that isSelected accepts.
+func (s *Service) listViewerItems(id channel.ID, isSelected func(*catalog.Item) bool) []*catalog.Item {
+	return append(s.catalog.ListItems(id, catalog.KindRecording, nil, math.MaxInt, isSelected), s.catalog.ListItems(id, catalog.KindClip, nil, math.MaxInt, isSelected)...)
+}
+
+func (s *Service) withdrawWindows(ctx context.Context, id channel.ID, windows recording.WindowRange) error {
 	var ids []recording.ID
-	for _, kind := range []catalog.Kind{catalog.KindRecording, catalog.KindClip} {
-		for _, item := range r.catalog.ListItems(r.item.Channel, kind, nil, math.MaxInt, func(item *catalog.Item) bool { return windows.Contains(item.Window) }) {
-			ids = append(ids, item.ID)
-		}
+	for _, item := range s.listViewerItems(id, func(item *catalog.Item) bool { return windows.Contains(item.Window) }) {
+		ids = append(ids, item.ID)
 	}
-	err := r.catalog.EditItems(r.ctx, catalog.NewItemEdit(func(item *catalog.Item) (isChanged bool) {
+	return s.catalog.EditItems(ctx, catalog.NewItemEdit(func(item *catalog.Item) (isChanged bool) {
 		isChanged, item.IsWithdrawn = !item.IsWithdrawn, true
 		return isChanged
 	}), ids...)
-	r.areBansMarked = err == nil
-	return err
 }
 
 // findEvidence implements shard.EvidenceFinder.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
-	"github.com/pocket-arena/sparecast/internal/delivery/origin"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -210,53 +207,4 @@ func (s *Service) listClipIDs(parent *catalog.Item) (ids []recording.ID) {
 		ids = append(ids, clip.ID)
 	}
 	return ids
-}
-
-// OpenMP4 returns the MP4 file of a clip or of evidence.
-func (s *Service) OpenMP4(ctx context.Context, id string) (origin.ArchivedFile, error) {
-	item, err := s.findAdminItem(ctx, id)
-	if err == nil && !item.HasMP4 {
-		err = fmt.Errorf("%w: %s has no MP4 file; export source.ts instead", ErrNotFound, item.ID)
-	}
-	if err != nil {
-		return origin.ArchivedFile{}, err
-	}
-	return s.openMP4File(ctx, item)
-}
-
-// OpenSource returns the size of an item's source segments, and a function that writes them in order.
-func (s *Service) OpenSource(ctx context.Context, id string) (size int64, writeTo func(io.Writer) error, err error) {
-	item, err := s.findAdminItem(ctx, id)
-	if err != nil {
-		return 0, nil, err
-	}
-	x, err := s.readIndex(ctx, item)
-	if err != nil {
-		return 0, nil, err
-	}
-	playlist, err := s.readPlaylist(ctx, x)
-	if err != nil {
-		return 0, nil, err
-	}
-	for _, entry := range playlist.Entries {
-		if !entry.IsLost() {
-			size += int64(entry.SourceSize)
-		}
-	}
-	return size, func(output io.Writer) error {
-		for position, entry := range playlist.Entries {
-			if entry.IsLost() {
-				continue
-			}
-			content, err := s.readMedia(ctx, x, x.FirstSequence+int64(position), media.SourceName)
-			if err != nil {
-				return err
-			}
-			_, err = output.Write(content.Bytes())
-			if content.Release(); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, nil
 }

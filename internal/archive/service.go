@@ -83,6 +83,8 @@ type Options struct {
 	// MaxUploadBytes bounds the sources of the segments that are being uploaded, for recordings and again for evidence. MaxClipBytes bounds
 	// those of the clips that are being cut, and so of one clip.
 	MaxUploadBytes, MaxClipBytes int64
+	// MaxExportBytes bounds the memory that admins' exports hold, since their clients decide when they end.
+	MaxExportBytes int64
 
 	Store       kv.Store
 	Membership  cluster.Membership
@@ -110,6 +112,7 @@ type Service struct {
 	bans         *lru.Cache[banKey, []recording.WindowRange]
 	evidenceSlot *semaphore.Weighted
 	clipBytes    *semaphore.Weighted
+	exportBytes  *semaphore.Weighted
 
 	recordingCount atomic.Int64
 	offeredPages   sync.Map // The *pageCopy values of this server's recorders, by checksum.
@@ -119,12 +122,12 @@ type Service struct {
 
 // New returns a service that does nothing until Run.
 func New(options Options) (*Service, error) {
-	if options.MaxUploadBytes <= 0 || options.MaxClipBytes <= 0 {
-		return nil, errors.New("archive options MaxUploadBytes and MaxClipBytes must be positive")
+	if options.MaxUploadBytes <= 0 || options.MaxClipBytes <= 0 || options.MaxExportBytes <= 0 {
+		return nil, errors.New("archive options MaxUploadBytes, MaxClipBytes and MaxExportBytes must be positive")
 	}
 	s := &Service{
 		options: options, catalog: catalog.New(options.Store, options.Format, options.Logger),
-		evidenceSlot: semaphore.NewWeighted(1), clipBytes: semaphore.NewWeighted(options.MaxClipBytes),
+		evidenceSlot: semaphore.NewWeighted(1), clipBytes: semaphore.NewWeighted(options.MaxClipBytes), exportBytes: semaphore.NewWeighted(options.MaxExportBytes),
 	}
 	s.pages, _ = lru.New[uint64, *recording.Page](cachedPageCount) // It fails only for a size below 1.
 	s.bans, _ = lru.New[banKey, []recording.WindowRange](cachedBanCount)

@@ -79,7 +79,7 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	spooled.RegisterPeerRoutes(routes)
 	f.Service, err = New(Options{
-		Bucket: directory, Spool: spooled, GetRetention: func() time.Duration { return f.retention }, MaxUploadBytes: 1, MaxClipBytes: 1,
+		Bucket: directory, Spool: spooled, GetRetention: func() time.Duration { return f.retention }, MaxUploadBytes: 1, MaxClipBytes: 1, MaxExportBytes: 1,
 		Store: kvtest.NewStore().NewClient(), Membership: f, Clock: &wallclock.Clock{Membership: f, PeerClient: http.DefaultClient}, Registry: f, PeerClient: http.DefaultClient, Logger: logger,
 	})
 	require.NoError(t, err)

@@ -62,7 +62,9 @@ type Channel struct {
 	IsRecreated bool
 	// PredecessorID is the ID of that channel, or 0.
 	PredecessorID ID
-	SignedMedia   SignedMedia
+	// PredecessorDeletedAt is the time of that deletion in Unix seconds, or 0.
+	PredecessorDeletedAt int64
+	SignedMedia          SignedMedia
 	// FormerIDs are the IDs, as text, that the channel had before restores. The slice is never modified.
 	FormerIDs []string
 	// KeyHash is the hexadecimal SHA-256 of the stream key.

@@ -79,15 +79,15 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore {FILE | --replace-original [FILE]}",
 		Short: "Add a backup's channels, pools and tokens to a cluster",
-		Long: "Adds the contents of FILE (- for standard input) and deletes nothing. The old stream keys and tokens\n" +
+		Long: "Adds the contents of FILE (- for standard input). The old stream keys and tokens\n" +
 			"work again. Unless the cluster is new, the channels that it lacks are listed first, and nothing is changed\n" +
 			"without --revive. An interrupted restore can be repeated with --revive, and continues.\n\n" +
 			"The original cluster may still run, as in a rehearsal. So no restored recording is purged until 24 hours after\n" +
-			"--replace-original, and without that flag a cluster with other secrets does not get the backup's webhook.url.",
+			"--replace-original, and without that flag a new or emptied cluster does not get the backup's webhook.url.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	policy := command.Flags().String("on-conflict", string(registry.ConflictFail),
-		"for a channel, pool, ladder or setting that has another value: fail (and change nothing), skip, or overwrite (also a ban)")
+		"for a channel, pool, ladder or setting that has another value: fail (and change nothing), skip, or overwrite (also a ban, and a deletion that a recovery has lost)")
 	revivesChannels := command.Flags().Bool("revive", false, "create the channels that a cluster in use lacks, with their old stream keys, and the recordings that a newer backup lacks")
 	replacesOriginal := command.Flags().Bool("replace-original", false, "confirm that the backup's cluster is gone, so that this one purges its recordings when they expire or are deleted")
 	hasFile := false

@@ -26,8 +26,8 @@ func (s *server) buildArchive() (err error) {
 		GetLiveRetention: func() time.Duration { return s.getSettings().Retention },
 		// An MP4 file is built from a copy of the source, so clips take at most half of the heap.
 		MaxUploadBytes: s.capacity.bufferBytes / 8, MaxClipBytes: min(maxClipBytes, s.capacity.heapBytes/4),
-		IsSaturated: s.isSaturated,
-		Store:       s.metadata, Membership: s.membership, Clock: s.clock, Shards: s.shards, Owners: s.router, Registry: s.registry,
+		MaxExportBytes: min(s.capacity.heapBytes, s.capacity.bufferBytes) / 8, IsSaturated: s.isSaturated,
+		Store: s.metadata, Membership: s.membership, Clock: s.clock, Shards: s.shards, Owners: s.router, Registry: s.registry,
 		Format: &s.format, IsExpired: s.replica.IsExpired, GetRevision: s.membership.GetRevision, PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
 	}
 	if s.config.Archive.URL != "" && !s.config.MetadataOnly {

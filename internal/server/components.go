@@ -216,6 +216,7 @@ func (s *server) buildHandlers() (err error) {
 		DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder,
 		GetLatencyMode: s.getLatencyMode, ResolveSettings: s.describeSettings, Lenders: lenders{s.usage, s}, Logger: s.logger,
 		RunListing: s.pacer.RunListing, MaxListingBytes: s.capacity.heapBytes / 16,
+		MaxRestoreBytes: s.capacity.heapBytes / 4, // The registry and etcd need more than four times the size of their backup.
 	})
 	return err
 }

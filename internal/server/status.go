@@ -128,6 +128,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		}
 	}
 	s.describeLayout(&status, view)
+	status.IsWebhookWithheld = admin.IsWebhookWithheld(s.registry)
 	status.Problems = status.Diagnose()
 	return status
 }

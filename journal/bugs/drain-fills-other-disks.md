@@ -12,4 +12,9 @@
 With disks that were 81% full, far above what admission accepts, the third copies still filled all three after a minute, with either threshold. One run each, with real servers and disks of 256 MiB.
 A second run of that load refused no write, but kept two disks at 99% for a minute. That case is open: any burst then fails.
 
+A larger reserve for new objects was tried, three runs each. With a fifth of a disk instead of a tenth, the test below failed once; with a quarter or a third it passed.
+But a quarter stops repair at 75%, so three disks that are over half full would neither finish a drain nor regain their second copies after a failure. It was rejected.
+No reserve closes the case. Three disks at a share u have room for 1.5(1 - u) disks of new objects, and after a complete drain for at most 2 - 3u, since each write needs a copy on one of the other two.
+Above a third, some burst therefore fits only without the drain. Admission keeps that room, and `limits.utilization: 0` turns it off.
+
 **Test.** `TestDrainWaitsInsteadOfFillingTheOtherDisks`. `TestDrainOfDisksThatAreFourFifthsFullRefusesNoWrite` is expected to fail.

@@ -17,7 +17,7 @@ went to 101% and stayed there after `server resume`, and later bans found no roo
 
 Two servers cannot hold two copies of what fills over 60% of three. Refusing such a drain beforehand was rejected: a restart keeps the disk, and needs the handover of shards and publishers.
 Evicting a drain's copies for new files was rejected too, since the drained disk may be gone by then.
-So such a drain still fails (`TestDrainCompletesBesideSpoolsWithoutRoom`, an expected failure).
+A drain that returned with one copy elsewhere would break its promise that the disk may be lost. So such a drain still fails (`TestDrainCompletesBesideSpoolsWithoutRoom`, an expected failure).
 
 **Cost.** A rolling restart copies each server's files again, and each drop reads two copies. While a blocked drain lasts, new files have a tenth of the quota.
 Servers of release 0.4.0 apply no 90% and confirm no drop. A third copy stays if two of the holders are outside the five best ranked servers, as after adding many.

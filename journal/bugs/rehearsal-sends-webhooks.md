@@ -6,8 +6,10 @@
 
 **Cause.** A restore could not tell another cluster from the emptied original.
 
-**Fix.** A backup has a fingerprint of the cluster secret. If that differs, `webhook.url` is restored only with `--replace-original`, and the result says so. For an earlier backup, the sign is that it lacks the caller's token. A copy with the original's secrets still looks like the original, whose webhooks must resume by themselves.
+**Fix.** A cluster without a `webhook.url`, or with other secrets than the backup's, gets it only with `--replace-original`. The result and the status say so.
+At first only the secrets decided, so that the emptied original resumed by itself. But a rehearsal needs the original's secrets for its SRT passphrases, and then sends the same requests.
+The servers' addresses cannot decide either: an isolated copy may have the same ones, and a replacement others.
 
-**Cost.** A move to a cluster with new secrets needs the flag. That is a break, but without it the site gets false events, and nothing else tells a move from a rehearsal.
+**Cost.** Every replacement needs the flag, and sends no events until then. That is a break, but its recordings need the flag too.
 
-**Test.** `TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook`. `TestRehearsalWithTheOriginalsSecretsSendsNoWebhook` is an expected failure.
+**Tests.** `TestRehearsalKeepsTheOriginalsRecordingsAndSendsNoWebhook`, `TestRehearsalWithTheOriginalsSecretsSendsNoWebhook`.

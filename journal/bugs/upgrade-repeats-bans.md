@@ -14,3 +14,6 @@
 
 **Open.** A log of version 4 does not say which windows have left the history. If a ban has no complete evidence when a successor replays that log, it also covers broadcasts that are older than `retention` but not yet deleted: about 5 s more by default, and a minute or more with a short `retention`.
 No record of version 4 has the ban's start, and an estimate that is too late would return banned media. Admins can export such a recording. `TestSuccessorInVersion4BansNoWindowThatHadLeftTheRetention` shows it.
+
+No exact fix exists. A channel's record has only the revision of its last write. For a successor that has just restarted, a ban followed by another update therefore equals an update followed by the ban,
+and the two cover different windows. Servers of release 0.4.0 write those records, so no new field can tell them apart.

@@ -25,7 +25,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 var failOnConflict = registry.RestoreOptions{OnConflict: registry.ConflictFail, RevivesDeleted: true}
@@ -158,27 +157,36 @@ func TestReplacementGetsTheWithheldWebhookURL(t *testing.T) {
 	}
 }
 
-// Such a copy sends the same requests as the emptied original, whose webhooks must resume.
+// Such a copy sends the same requests as the emptied original, until the operator confirms the replacement.
 func TestRehearsalWithTheOriginalsSecretsSendsNoWebhook(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the copy has the original's receiver", func(t *testing.T) {
-		secretFile := filepath.Join(t.TempDir(), "secret")
-		require.NoError(t, os.WriteFile(secretFile, []byte("secret-of-both-clusters-0123456789"), 0o600))
-		options := Options{Configure: func(c *config.Config) {
-			c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, secretFile
-		}}
-		var backup []byte
-		Test(t, options, func(_ *testing.T, c *Cluster) {
-			updateSettings(c, registry.Settings{"webhook.url": "http://site.invalid/events"})
-			backup = createBackup(c)
-		})
-		Test(t, options, func(t *testing.T, c *Cluster) {
-			_, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
-			require.NoError(t, err)
-			settings, err := c.Admin.GetSettings(t.Context())
-			require.NoError(t, err)
-			require.NotContains(t, settings["overridden"], "webhook.url", "the copy has the original's receiver")
-		})
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secretFile, []byte("secret-of-both-clusters-0123456789"), 0o600))
+	options := Options{Configure: func(c *config.Config) {
+		c.Secrets.ClusterSecretFile, c.Secrets.WebhookSecretFile = secretFile, secretFile
+	}}
+	var backup []byte
+	Test(t, options, func(_ *testing.T, c *Cluster) {
+		updateSettings(c, registry.Settings{"webhook.url": "http://site.invalid/events"})
+		backup = createBackup(c)
+	})
+	Test(t, options, func(t *testing.T, c *Cluster) {
+		_, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
+		require.NoError(t, err)
+		settings, err := c.Admin.GetSettings(t.Context())
+		require.NoError(t, err)
+		require.NotContains(t, settings["overridden"], "webhook.url", "the copy has the original's receiver")
+		require.True(t, hasProblem(c, "Webhooks are off"))
+
+		_, err = c.Admin.ConfirmReplacement(t.Context())
+		require.NoError(t, err)
+		result, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
+		require.NoError(t, err)
+		require.Empty(t, result.Warnings)
+		settings, err = c.Admin.GetSettings(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, settings["overridden"], "webhook.url")
+		require.False(t, hasProblem(c, "Webhooks are off"))
 	})
 }
 

@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"runtime"
@@ -18,7 +20,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/bucket/s3test"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestBlockingReloadsOfOnePlaylistShareACallToItsOwner(t *testing.T) {
@@ -83,33 +84,37 @@ func TestSlowViewersOfALongRecordingStayWithinTheMemoryLimit(t *testing.T) {
 	})
 }
 
-// Each download from the archive holds 320 KiB. Only those of viewers are counted, and refused.
+// Each download from the archive holds 320 KiB.
 func TestUnreadExportsStayWithinTheMemoryLimit(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `none of \d+ unread exports was refused`, func(t *testing.T) {
-		const memoryLimit, exportBytes, windowSize = 400 << 20, 320 << 10, 1 << 10
-		testWithArchive(t, Options{Configure: func(c *config.Config) { c.Limits.Memory = memoryLimit }}, func(t *testing.T, a *archiveCluster) {
-			a.setRecord(true)
-			a.startBroadcast("first", 2)()
-			url := a.Servers[0].URL + "/v1/recordings/" + a.waitUntilReady(catalog.KindRecording, 1)[0].ID + "/source.ts"
-			transport := &http.Transport{DialContext: a.Clients.DialContext, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: windowSize}}
-			transport.Protocols.SetUnencryptedHTTP2(true)
-			defer transport.CloseIdleConnections()
-			for range memoryLimit/exportBytes + 1 {
-				request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-				require.NoError(t, err)
-				request.Header.Set("Authorization", "Bearer "+adminToken)
-				response, err := transport.RoundTrip(request)
-				require.NoError(t, err)
-				defer response.Body.Close()
-				if response.StatusCode == http.StatusServiceUnavailable {
-					return
-				}
-				require.Equal(t, http.StatusOK, response.StatusCode)
-				require.Greater(t, response.ContentLength, int64(8*windowSize), "the export must stay in progress")
+	const memoryLimit, exportBytes, windowSize = 400 << 20, 320 << 10, 1 << 10
+	testWithArchive(t, Options{Configure: func(c *config.Config) { c.Limits.Memory = memoryLimit }}, func(t *testing.T, a *archiveCluster) {
+		a.setRecord(true)
+		a.startBroadcast("first", 2)()
+		id := a.waitUntilReady(catalog.KindRecording, 1)[0].ID
+		url := a.Servers[0].URL + "/v1/recordings/" + id + "/source.ts"
+		ctx, endExports := context.WithCancel(t.Context())
+		defer endExports()
+		transport := &http.Transport{DialContext: a.Clients.DialContext, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: windowSize}}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		defer transport.CloseIdleConnections()
+		for range memoryLimit/exportBytes + 1 {
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+adminToken)
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			if response.StatusCode == http.StatusServiceUnavailable {
+				endExports()
+				time.Sleep(time.Second)
+				require.NoError(t, a.Admin.ExportRecording(t.Context(), id, "source.ts", io.Discard))
+				return
 			}
-			require.Fail(t, fmt.Sprintf("none of %d unread exports was refused", memoryLimit/exportBytes+1))
-		})
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			require.Greater(t, response.ContentLength, int64(8*windowSize), "the export must stay in progress")
+		}
+		require.Fail(t, fmt.Sprintf("none of %d unread exports was refused", memoryLimit/exportBytes+1))
 	})
 }
 

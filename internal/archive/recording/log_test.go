@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // owner commits as a shard does, for one channel without workers.
@@ -170,6 +171,48 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 		for sequence, isRecorded := range o.expected {
 			require.True(t, counts[sequence] == 1 || !isRecorded && counts[sequence] == 0, "sequence %d is in %d recordings", sequence, counts[sequence])
 		}
+	})
+}
+
+func TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast(t *testing.T) {
+	o := newOwner(t)
+	o.saveSegment()
+	o.isDependent = true // The fallback of a gap then has a file of its own.
+	o.wait(10 * time.Second)
+	o.duration = time.Second
+	o.saveSegment()
+	o.saveSegment()
+	o.endBroadcast()
+	before := *o.log.FindRecording(0)
+	require.EqualValues(t, 1, before.GetNextSequence(), "the last two segments must be incomplete")
+
+	o.commit(nil, o.log.ProposeSplits(func() ID { return 1 << 32 })...)
+	o.takeOver()
+	o.wait(time.Minute)
+	require.Len(t, o.log.ListRecordings(), 1)
+	after := o.log.ListRecordings()[0]
+	require.Equal(t, before.ID, after.ID)
+	require.True(t, after.IsComplete())
+	require.Len(t, after.Pending, 3)
+	for _, segment := range after.Pending[1:] {
+		for _, track := range segment.Tracks {
+			require.Equal(t, media.SourceName, track.Supplier, "the archive may have other bytes under the key of %s", track.Name)
+		}
+	}
+}
+
+// The archive's catalog stands in, unless the broadcast has neither a recording nor a recent clip.
+func TestBanAfterASnapshotOfVersion4CoversAnEndedBroadcast(t *testing.T) {
+	knownbug.ExpectFailure(t, "the ban covers no window", func(t *testing.T) {
+		o := newOwner(t)
+		o.version, o.isRecorded = MinVersion, false
+		o.saveSegment()
+		o.endBroadcast()
+		o.wait(time.Minute)
+		banned := &channel.Channel{Disabled: true}
+		require.NotEmpty(t, o.log.listBans(o.timeline, banned))
+		o.takeOver()
+		require.NotEmpty(t, o.log.listBans(o.timeline, banned), "the ban covers no window")
 	})
 }
 

@@ -36,6 +36,8 @@ type Backup struct {
 
 	// ChannelOrigins identifies each channel, by its name.
 	ChannelOrigins map[string]string `json:"channel_origins,omitempty"`
+	// DeletedChannels has the ID of each channel that was deleted within tombstoneLifetime, by its name.
+	DeletedChannels map[string]string `json:"deleted_channels,omitempty"`
 	// RetentionDays is archive.retention_days in effect, also if a configuration file sets it.
 	RetentionDays *int `json:"archive_retention_days,omitempty"`
 	// SecretFingerprint tells whether a cluster has the same secret, and so derives the same SRT passphrases.
@@ -57,6 +59,7 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 		}
 		if r.HasBackupExtensions() {
 			backup.ChannelOrigins, backup.SecretFingerprint = map[string]string{}, r.computeSecretFingerprint()
+			backup.DeletedChannels = r.mirror.mapTombstoneIDs()
 			if days, isKnown := r.getRetentionDays(backup.Settings); isKnown && r.options.HasArchive {
 				backup.RetentionDays = &days
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 )
 
@@ -177,5 +178,34 @@ func TestRestoreRevivesNoDeletedChannelByDefault(t *testing.T) {
 		options.RevivesDeleted = true
 		require.NoError(t, getError(a.Restore(t.Context(), backup, options)))
 		require.NoError(t, getError(a.FindChannelByKey(t.Context(), oldKey)))
+	})
+}
+
+func TestRestoreRepeatsADeletionThatARecoveryHasLost(t *testing.T) {
+	runWithServers(t, func(t *testing.T, store *kvtest.Store, original, _ testServer) {
+		ctx, overwrite := t.Context(), RestoreOptions{OnConflict: ConflictOverwrite}
+		key := original.putChannel(t, "news", ChannelUpdate{}).StreamKey
+		copied, recoveredStore := startServer(t, kvtest.NewStore()), kvtest.NewStore()
+		require.NoError(t, getError(copied.Restore(ctx, original.createBackup(t), overwrite)))
+		require.NoError(t, getError(copied.DeleteChannel(ctx, "news", anyPresent)))
+		require.NoError(t, getError(original.Restore(ctx, copied.createBackup(t), overwrite)))
+		require.NoError(t, getError(original.FindChannelByKey(ctx, key)), "the backup of a copy has deleted the original's channel")
+
+		entries, _, err := store.NewClient().List(ctx, "")
+		require.NoError(t, err)
+		require.NoError(t, getError(original.DeleteChannel(ctx, "news", anyPresent)))
+		backup := original.createBackup(t)
+		_, _, err = recoveredStore.NewClient().Commit(ctx, kv.Transaction{Puts: entries})
+		require.NoError(t, err)
+		recovered := startServer(t, recoveredStore)
+		require.ErrorContains(t, getError(recovered.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictFail})), "a recovery has revived it")
+		require.NoError(t, getError(recovered.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictSkip})))
+		require.NoError(t, getError(recovered.FindChannelByKey(ctx, key)))
+		require.NoError(t, getError(recovered.Restore(ctx, backup, overwrite)))
+		require.ErrorIs(t, getError(recovered.FindChannelByKey(ctx, key)), channel.ErrInvalidKey)
+
+		key = recovered.putChannel(t, "news", ChannelUpdate{Precondition: Precondition{RequiresAbsence: true}}).StreamKey
+		require.NoError(t, getError(recovered.Restore(ctx, backup, overwrite)))
+		require.NoError(t, getError(recovered.FindChannelByKey(ctx, key)), "the restore has deleted the name's next channel")
 	})
 }

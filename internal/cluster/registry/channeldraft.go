@@ -92,7 +92,7 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 	case previous.exists():
 		record = *previous
 	case previous != nil:
-		if record.marks.PredecessorID = previous.ID; previous.Disabled {
+		if record.marks.PredecessorID, record.marks.PredecessorDeletedAt = previous.ID, previous.DeletedAt.Unix(); previous.Disabled {
 			record.marks.BannedPredecessorID = previous.ID
 		} else if marks := d.marks.getDrafted(d, settings.Name); marks != nil {
 			record.marks.BannedPredecessorID = marks.BannedPredecessorID
@@ -115,6 +115,18 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 	}
 	d.channels.putDrafted(d, settings.Name, record)
 	return &record
+}
+
+// putTombstone replaces record, which may be a tombstone too.
+func (d *draft) putTombstone(record *channelRecord, requestID string) Version {
+	if record.exists() {
+		d.keyOwners.deleteDrafted(d, record.KeyHash)
+	}
+	d.records[channel.FormatOfflineKey(record.ID)] = nil
+	stamp := d.createStamp(record.versionStamp, requestID)
+	settings := ChannelSettings{Name: record.Name, Disabled: record.Disabled} // For IsDeletedDuringBan.
+	d.channels.putDrafted(d, record.Name, channelRecord{ID: record.ID, ChannelSettings: settings, DeletedAt: d.getTime().UTC(), versionStamp: stamp})
+	return stamp.Version
 }
 
 // deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.

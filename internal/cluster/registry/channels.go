@@ -149,14 +149,7 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string, precondition 
 		if err := precondition.check(describeChannel(name), record.Version, record.exists(), guardedAction); err != nil {
 			return 0, err
 		}
-		if record.exists() {
-			d.keyOwners.deleteDrafted(d, record.KeyHash)
-		}
-		d.records[channel.FormatOfflineKey(record.ID)] = nil
-		stamp := d.createStamp(record.versionStamp, precondition.RequestID)
-		settings := ChannelSettings{Name: name, Disabled: record.Disabled} // For IsDeletedDuringBan.
-		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: settings, DeletedAt: d.getTime().UTC(), versionStamp: stamp})
-		return stamp.Version, nil
+		return d.putTombstone(record, precondition.RequestID), nil
 	})
 }
 

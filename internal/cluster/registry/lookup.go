@@ -56,7 +56,8 @@ func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
 		KeyHash: c.KeyHash, Features: c.Features, BanEndRevision: c.marks.banEndRevision, IsRecreated: c.marks.IsRecreated, PredecessorID: c.marks.PredecessorID, FormerIDs: c.FormerIDs,
-		SignedMedia: c.policies.SignedMedia,
+		PredecessorDeletedAt: c.marks.PredecessorDeletedAt,
+		SignedMedia:          c.policies.SignedMedia,
 	}
 }
 

@@ -10,6 +10,8 @@ type channelMarks struct {
 	IsRecreated bool `json:"is_recreated,omitempty"`
 	// PredecessorID is that of the tombstone. Release 0.4 stores none.
 	PredecessorID channel.ID `json:"predecessor_id,omitempty"`
+	// PredecessorDeletedAt is in Unix seconds.
+	PredecessorDeletedAt int64 `json:"predecessor_deleted_at,omitempty"`
 	// BannedPredecessorID is that of the newest predecessor that was deleted during a ban, whose evidence may not have begun.
 	BannedPredecessorID channel.ID `json:"banned_predecessor_id,omitempty"`
 	// EndsBan makes the key's revision the banEndRevision, because a commit cannot contain its own revision.

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,7 @@ func TestMarksOutlastAWriteOfRelease03(t *testing.T) {
 			found, err := server.ReadChannel(ctx, "news")
 			require.NoError(t, err)
 			require.Equal(t, expectedRevision, found.BanEndRevision)
+			require.InDelta(t, time.Now().Unix(), found.PredecessorDeletedAt, 60)
 			require.ErrorIs(t, getError(server.DeleteChannel(ctx, "news", Precondition{})), ErrPreconditionRequired)
 		}
 

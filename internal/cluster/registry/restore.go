@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -42,7 +43,7 @@ type RestoreResult struct {
 	Overwritten int `json:"overwritten"`
 }
 
-// Restore adds the backup's contents and deletes nothing. It checks the whole backup first, so an
+// Restore adds the backup's contents, and deletes only what restoreDeletion does. It checks the whole backup first, so an
 // invalid backup or a conflict changes nothing. It commits in batches, and can be repeated after an
 // interruption. A token that is revoked in the registry, in the backup or by AddRevocations ends up revoked.
 func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOptions) (RestoreResult, error) {
@@ -72,6 +73,9 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
+	}
+	for _, name := range slices.Sorted(maps.Keys(backup.DeletedChannels)) { // This frees their keys for other channels.
+		steps = append(steps, func(s *restoration) { s.restoreDeletion(name, backup.DeletedChannels[name]) })
 	}
 	for _, settings := range backup.Channels {
 		settings.Features = settings.Normalize()

@@ -18,3 +18,28 @@ func (r *Registry) IsDeletedDuringBan(name string, id channel.ID) bool {
 	marks := r.mirror.marks.get(name) // The mirror has them before the successor's record.
 	return marks != nil && marks.BannedPredecessorID == id
 }
+
+func (m *mirror) mapTombstoneIDs() (idsByName map[string]string) {
+	for record := range m.channels.iterate() {
+		if !record.exists() {
+			if idsByName == nil {
+				idsByName = map[string]string{}
+			}
+			idsByName[record.Name] = record.ID.String()
+		}
+	}
+	return idsByName
+}
+
+// restoreDeletion repeats a deletion that a recovery of the metadata store has lost. A restored or revived
+// channel has another ID, so the backup of a copy deletes nothing in the original.
+func (s *restoration) restoreDeletion(name, id string) {
+	switch existing := s.channels.getDrafted(s.draft, name); {
+	case !existing.exists() || existing.ID.String() != id:
+	case s.OnConflict == ConflictOverwrite:
+		s.result.Overwritten++
+		s.putTombstone(existing, "")
+	default:
+		s.recordConflict("channel " + name + " was deleted before the backup, and a recovery has revived it; overwrite deletes it again")
+	}
+}

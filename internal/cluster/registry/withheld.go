@@ -14,6 +14,17 @@ func (r *Registry) WithholdSetting(ctx context.Context, key, value string) error
 	return err
 }
 
+// HasWithheldSetting answers from memory.
+func (r *Registry) HasWithheldSetting(key string) bool {
+	return r.mirror.withheldSettings.get(key) != nil
+}
+
+// HasTextSetting reports, from memory, whether the value in effect of a key of type string is not empty.
+func (r *Registry) HasTextSetting(key string) bool {
+	value, _ := r.resolveSetting(r.GetSettings().Value, key).(string)
+	return value != ""
+}
+
 // ReadWithheldSetting returns "" if key has no withheld value.
 func (r *Registry) ReadWithheldSetting(ctx context.Context, key string) (string, error) {
 	return readCurrent(ctx, r, func() (string, error) {

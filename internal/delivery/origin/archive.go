@@ -65,7 +65,7 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 	// The reads that find a file take as much memory as its download.
 	download, ctx := o.newDownload(w, r)
 	defer download.end()
-	if err := download.reserveMemory(o.archiveTransfers, downloadBytes); err != nil {
+	if err := download.reserveMemory(o.archiveTransfers, DownloadBytes); err != nil {
 		return err
 	}
 	file, err := o.archive.OpenFile(ctx, target, path, omitsAudio)
@@ -75,7 +75,7 @@ func (o *Origin) serveArchive(w http.ResponseWriter, r *http.Request, target cha
 		response.tag = file.Tag
 		if err = o.sendMedia(w, r, response); !errors.Is(err, errNotFound) {
 			return err
-		} else if err = download.reserveMemory(o.archiveTransfers, downloadBytes); err == nil {
+		} else if err = download.reserveMemory(o.archiveTransfers, DownloadBytes); err == nil {
 			file, err = file.OpenExpired()
 		}
 	}

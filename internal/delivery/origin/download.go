@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// downloadBytes is what a download from the archive holds: a verified block, the spool's chunk or the
+	// DownloadBytes is what a download from the archive holds: a verified block, the spool's chunk or the
 	// connection to the bucket, and the buffer of the copy.
-	downloadBytes = 320 << 10
+	DownloadBytes = 320 << 10
 	// minTransferRate is in bytes per second. A download that keeps it is never interrupted for another.
 	minTransferRate = 64 << 10
 	progressBytes   = minTransferRate * int(slowTransferAge/time.Millisecond) / 1000

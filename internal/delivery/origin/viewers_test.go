@@ -87,7 +87,7 @@ func (b *blockingBackend) CheckAccess(context.Context, channel.Channel, string) 
 func startBlockingOrigin(t *testing.T) (*blockingBackend, http.Handler) {
 	b := &blockingBackend{backend: &backend{view: cluster.View{HasQuorum: true}}, Pacer: admission.NewPacer(1), unblocked: make(chan struct{})}
 	o, err := New(Options{
-		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 10_000, MaxSegmentBytes: 1000, MaxHeapBytes: 2 * downloadBytes,
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 10_000, MaxSegmentBytes: 1000, MaxHeapBytes: 2 * DownloadBytes,
 		IsStored: func(context.Context, object.Ref) bool { return true },
 		Registry: b, Playlists: b, Objects: b, Pacer: b, Membership: b,
 	})

@@ -101,6 +101,8 @@ func (v *Verifier) Verify(ctx context.Context, text string, target channel.Chann
 		return expiry, fmt.Errorf("%w: claim aud is %.80q, expected %q or none", ErrRefused, strings.Join(token.claims.Audience, ","), audience)
 	case id != "" && id != target.ID.String() && !slices.Contains(target.FormerIDs, id):
 		return expiry, fmt.Errorf("%w: claim channel_id is %.32q, which is not the ID of channel %q", ErrRefused, id, target.Name)
+	case id == "" && len(target.FormerIDs) == 0 && token.claims.IssuedAt != nil && token.claims.IssuedAt.Unix() < target.PredecessorDeletedAt:
+		return expiry, fmt.Errorf("%w: claim iat is %d, before an earlier channel %q was deleted", ErrRefused, token.claims.IssuedAt.Unix(), target.Name)
 	}
 	admitted := admission{keyID: unique.Make(token.keyID), expiry: token.claims.ExpiresAt.Unix()} // The library truncates both times to seconds.
 	if token.claims.NotBefore != nil {

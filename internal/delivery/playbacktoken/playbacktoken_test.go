@@ -87,6 +87,27 @@ func TestTokensOfASite(t *testing.T) {
 	}
 }
 
+func TestTokenFromBeforeADeletionAdmitsToNoLaterChannel(t *testing.T) {
+	key, keys := generateKey(t)
+	deletedAt := time.Now().Unix() - 10
+	later := finals
+	later.ID, later.FormerIDs, later.PredecessorDeletedAt = finals.ID+1, nil, deletedAt
+	revived := later
+	revived.FormerIDs = []string{finals.ID.String()}
+	verify := func(issuedAt int64, target channel.Channel) error {
+		token := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"sub": "finals", "iat": issuedAt, "exp": time.Now().Add(time.Hour).Unix()})
+		token.Header["kid"] = "key"
+		text, err := token.SignedString(key)
+		require.NoError(t, err)
+		_, err = NewVerifier(keys, 1<<20).Verify(t.Context(), text, target)
+		return err
+	}
+	require.NoError(t, verify(deletedAt-1, finals))
+	require.ErrorIs(t, verify(deletedAt-1, later), ErrRefused)
+	require.NoError(t, verify(deletedAt, later))
+	require.NoError(t, verify(deletedAt-1, revived))
+}
+
 func TestTokenWithoutChannelIDAdmitsToNoLaterChannel(t *testing.T) {
 	knownbug.ExpectFailure(t, "the token admits to a later channel", func(t *testing.T) {
 		key, keys := generateKey(t)

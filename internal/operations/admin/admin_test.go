@@ -154,6 +154,30 @@ func TestLargeBodyGets503WhileOthersFillTheBudget(t *testing.T) {
 	handler.ReserveAllBulkBytes(t)
 }
 
+func TestLimitOfARestoreGrowsWithTheMemory(t *testing.T) {
+	const limit = 1 << 30
+	server, mux := admintest.Start(t), http.NewServeMux()
+	handler, err := admin.NewHandler(admin.Options{
+		Registry: server.Registry, Describer: server, CollectRuns: server.CollectRuns, Logger: slog.Default(),
+		RunListing: admission.NewPacer(1).RunListing, MaxListingBytes: admintest.MaxListingBytes, MaxRestoreBytes: limit,
+	})
+	require.NoError(t, err)
+	handler.RegisterRoutes(mux)
+	sendRestore := func(announcedSize int64, paddingSize int) *httptest.ResponseRecorder {
+		request := httptest.NewRequest(http.MethodPost, "/v1/restore", strings.NewReader(`{"version": 2}`+strings.Repeat(" ", paddingSize)))
+		request.Header.Set("Authorization", "Bearer "+admintest.Token)
+		request.ContentLength = announcedSize
+		response := httptest.NewRecorder()
+		mux.ServeHTTP(response, request)
+		return response
+	}
+	refusal := sendRestore(limit+1, 0)
+	require.Equal(t, http.StatusRequestEntityTooLarge, refusal.Code)
+	require.Contains(t, refusal.Body.String(), "raise limits.memory")
+	defer handler.ReserveAllBulkBytes(t)() // That is the budget of a small server.
+	require.Equal(t, http.StatusOK, sendRestore(limit, 1<<20).Code)
+}
+
 func TestEveryRouteRequiresAnAdminToken(t *testing.T) {
 	server := admintest.Start(t)
 	_, joinToken, err := server.Registry.CreateToken(t.Context(), registry.Token{Role: registry.RoleJoin, Pool: "ci"})

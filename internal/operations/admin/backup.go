@@ -23,6 +23,8 @@ const (
 	decodeCostKey  = "encoder.synthetic.decode_cost"
 )
 
+var errBackupTooLarge = errors.New("the backup exceeds this server's limit")
+
 // catalogBackup lets backupFile embed two types of one name.
 type catalogBackup = archive.Backup
 
@@ -115,8 +117,10 @@ func parseRestoreOptions(r *http.Request) (options registry.RestoreOptions, _ er
 
 func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	ctx := r.Context()
-	backup, err := decodeBody[backupFile](r, maxBulkBodySize)
-	if err == nil {
+	backup, err := decodeBody[backupFile](r, h.maxRestoreBytes)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		err = fmt.Errorf("%w of %d bytes; raise limits.memory, since the servers could not hold its channels and tokens", errBackupTooLarge, h.maxRestoreBytes)
+	} else if err == nil {
 		err = backup.validateLists()
 	}
 	if err != nil {
@@ -140,17 +144,15 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 		result.warnIf(true, "The setting %s was not restored: it is %v, expected 0 to %d.", decodeCostKey, cost, synthetic.MaxDecodeCost)
 	}
 	var withheldURL string
-	if h.registry.HasOtherSecrets(ctx, backup.Backup) {
-		result.warnIf(len(backup.Channels) > 0, "The backup is from a cluster with other secrets. Unless cluster.secret is the same, every SRT passphrase has changed. "+
-			"To keep them, stop all servers and start them with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
-		if !options.ReplacesOriginal {
-			withheldURL = backup.Settings[webhookURLKey]
-		}
-	}
+	hasOtherSecrets := h.registry.HasOtherSecrets(ctx, backup.Backup)
+	result.warnIf(hasOtherSecrets && len(backup.Channels) > 0, "The backup is from a cluster with other secrets. Unless cluster.secret is the same, every SRT passphrase has changed. "+
+		"To keep them, stop all servers and start them with the original's cluster.secret; otherwise 'sparecast channel rotate-key' gives a broadcaster a new one.")
 	if options.ReplacesOriginal {
 		if withheldURL, err = h.registry.ReadWithheldSetting(ctx, webhookURLKey); err != nil {
 			return 0, nil, err
 		}
+	} else if hasOtherSecrets || !h.registry.HasTextSetting(webhookURLKey) { // A copy with the original's secrets looks like the emptied original.
+		withheldURL = backup.Settings[webhookURLKey]
 	}
 	if backup.Settings[webhookURLKey] == withheldURL {
 		delete(backup.Settings, webhookURLKey)
@@ -251,6 +253,17 @@ func (h *Handler) listOrphans(r *http.Request) (int, any, error) {
 	}
 	page, err := h.archive.ListOrphans(r.Context(), r.URL.Query().Get("after"))
 	return http.StatusOK, page, err
+}
+
+// IsWebhookWithheld reports, from memory, whether the cluster sends no events because a restore has withheld webhook.url.
+func IsWebhookWithheld(r *registry.Registry) bool {
+	return r.HasWithheldSetting(webhookURLKey) && !r.HasTextSetting(webhookURLKey)
+}
+
+func (d *diagnosis) checkWithheldWebhook() {
+	if d.IsWebhookWithheld {
+		d.addProblem(SeverityWarning, "Webhooks are off", "A restore has withheld %s, as for a rehearsal. If this cluster replaces the original, run 'sparecast restore --replace-original'.", webhookURLKey)
+	}
 }
 
 // checkPurges reports what delays purges, which all servers share.

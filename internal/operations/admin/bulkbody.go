@@ -1,16 +1,16 @@
 package admin
 
 import (
-	"fmt"
+	"errors"
 	"io"
 
 	"golang.org/x/sync/semaphore"
 )
 
-// maxBulkBytes bounds the bodies of all requests that a server is handling, beyond maxBodySize each.
+// maxBulkBytes bounds the bodies of all requests that a server is handling, beyond maxBodySize each, unless one restore may have more.
 const maxBulkBytes = 2 * maxBulkBodySize
 
-var errTooManyBulkBytes = fmt.Errorf("the bodies of concurrent requests exceed %d bytes; retry", maxBulkBytes)
+var errTooManyBulkBytes = errors.New("the bodies of concurrent requests exceed this server's limit; retry")
 
 // budgetedBody reserves bytes as they arrive, so a request that only announces them delays no other.
 type budgetedBody struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -102,7 +103,10 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	if update.Disabled != nil && *update.Disabled && !result.IsCreated {
+		var group sync.WaitGroup
+		group.Go(func() { h.withdrawRecentItems(r.Context(), result.Channel) })
 		h.recordBanAsEnd(r.Context(), result.Channel.ID)
+		group.Wait()
 	}
 	status := http.StatusOK
 	if result.IsCreated {

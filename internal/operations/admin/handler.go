@@ -54,6 +54,8 @@ type Options struct {
 	// RunListing decides when work may take CPU time. MaxListingBytes bounds the large lists that clients are reading.
 	RunListing      func(ctx context.Context, work func()) error
 	MaxListingBytes int64
+	// MaxRestoreBytes raises the limit of a restore's body above that of the other bulk requests.
+	MaxRestoreBytes int64
 }
 
 // Handler serves the admin routes that the registry backs.
@@ -73,6 +75,7 @@ type Handler struct {
 	runListing      func(context.Context, func()) error
 	listingBytes    *semaphore.Weighted
 	maxListingBytes int64
+	maxRestoreBytes int64
 	bulkBytes       *semaphore.Weighted
 	backupSlots     *semaphore.Weighted
 }
@@ -86,7 +89,8 @@ func NewHandler(options Options) (*Handler, error) {
 		registry: options.Registry, describer: options.Describer, collectRuns: options.CollectRuns, ladder: options.Ladder, logger: options.Logger,
 		derivePassphrase: options.DerivePassphrase, lenders: options.Lenders, resolveSettings: options.ResolveSettings, getLatencyMode: options.GetLatencyMode,
 		runListing: options.RunListing, listingBytes: semaphore.NewWeighted(options.MaxListingBytes), maxListingBytes: options.MaxListingBytes,
-		backupSlots: semaphore.NewWeighted(maxBackupCount), bulkBytes: semaphore.NewWeighted(maxBulkBytes),
+		backupSlots: semaphore.NewWeighted(maxBackupCount), bulkBytes: semaphore.NewWeighted(max(maxBulkBytes, options.MaxRestoreBytes)),
+		maxRestoreBytes: max(maxBulkBodySize, options.MaxRestoreBytes),
 	}, nil
 }
 
@@ -225,6 +229,8 @@ func WriteError(w http.ResponseWriter, err error) {
 		status, err = http.StatusUnauthorized, fmt.Errorf("admin %w", err)
 	case errors.Is(err, registry.ErrForbidden):
 		status = http.StatusForbidden
+	case errors.Is(err, errBackupTooLarge):
+		status = http.StatusRequestEntityTooLarge
 	case errors.Is(err, errBodyTimeout):
 		status = http.StatusRequestTimeout
 	case errors.Is(err, registry.ErrInvalidArgument), errors.Is(err, archive.ErrInvalidArgument):

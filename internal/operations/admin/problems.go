@@ -42,6 +42,7 @@ func (s Status) Diagnose() []Problem {
 	d.checkServers()
 	d.checkArchive()
 	d.checkPurges()
+	d.checkWithheldWebhook()
 	d.checkCertificates()
 	d.checkSettings()
 	if s.HasQuorum && !s.IsStarting { // Otherwise these figures are outdated or absent.

@@ -15,7 +15,14 @@ const (
 	// bodySilenceTimeout equals the listener's timeout for a whole body.
 	bodySilenceTimeout = 3 * timing.Session
 	progressWriteSize  = 64 << 10
+	// minRestoreRate is in bytes of the body per second. Each channel and token is a write to etcd.
+	minRestoreRate = 256 << 10
 )
+
+// estimateRestoreTime returns what a body of size bytes adds to the time in which no byte moves.
+func estimateRestoreTime(size int64) time.Duration {
+	return time.Duration(max(0, size)/minRestoreRate) * time.Second
+}
 
 // progressReader calls onProgress after each read of some bytes that is not the last.
 type progressReader struct {
@@ -50,7 +57,7 @@ func extendDeadlines(w http.ResponseWriter, r *http.Request) http.ResponseWriter
 	controller := http.NewResponseController(w)
 	r.Body = progressReader{r.Body, func() { // Either call fails only without a connection.
 		_ = controller.SetReadDeadline(time.Now().Add(bodySilenceTimeout))
-		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout))
+		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout + estimateRestoreTime(min(r.ContentLength, 1<<40))))
 	}}
 	return progressWriter{w}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -52,6 +53,18 @@ func (h *Handler) listArchive(kind catalog.Kind) route {
 			*page.GetList(kind), page.Next, err = h.archive.ListItems(r.Context(), found.ID, r.PathValue("channel"), kind, query.Get("after"), limit)
 		}
 		return http.StatusOK, deferEncoding(page), err
+	}
+}
+
+// withdrawRecentItems does not fail the ban, which is in effect, and which must not wait for a large catalog to load.
+func (h *Handler) withdrawRecentItems(ctx context.Context, banned channel.Channel) {
+	if h.archive == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Failure)
+	defer cancel()
+	if err := h.archive.WithdrawRecentItems(ctx, banned.ID); err != nil {
+		h.logger.Warn("a ban may miss recordings and clips that release 0.4 has just written", "channel", banned.Name, "error", err)
 	}
 }
 

@@ -132,7 +132,7 @@ func (c *Client) RestoreBackup(ctx context.Context, backup []byte, options regis
 	}
 	header := http.Header{}
 	for index, body := range bodies {
-		batch := request{method: http.MethodPost, path: "/v1/restore?" + query.Encode(), body: body, timeout: bulkTimeout, header: header}
+		batch := request{method: http.MethodPost, path: "/v1/restore?" + query.Encode(), body: body, timeout: bulkTimeout + estimateRestoreTime(int64(len(body))), header: header}
 		received, err := c.sendRequest(ctx, batch)
 		if index == 0 && httpapi.GetErrorStatus(err) == http.StatusPreconditionRequired { // It loosens access.
 			header.Set("If-Match", received.etag)

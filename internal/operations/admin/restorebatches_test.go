@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestBatchesOfABackupAreBoundedAndComplete(t *testing.T) {
@@ -61,19 +59,4 @@ func TestEachBatchIdentifiesItsChannels(t *testing.T) {
 		require.Equal(t, map[string]string{"news": "1"}, batch.ChannelOrigins)
 		require.Equal(t, map[string][]string{"news": {"2"}}, batch.PlaybackIDs)
 	}
-}
-
-// The first request has all channels and tokens, so that a conflict changes nothing. Beyond maxBulkBodySize it gets 413.
-func TestBatchesOfChannelsAreBounded(t *testing.T) {
-	knownbug.ExpectFailure(t, "a request grows with the channels", func(t *testing.T) {
-		channels := make([]string, 2*maxBatchSize/100)
-		for index := range channels {
-			channels[index] = fmt.Sprintf(`{"name":"channel-%d","stream_key_sha256":"%064x"}`, index, index)
-		}
-		bodies, err := splitBackup(fmt.Appendf(nil, `{"version": 2, "channels": [%s]}`, strings.Join(channels, ",")))
-		require.NoError(t, err)
-		for _, body := range bodies {
-			require.Less(t, len(body), maxBatchSize*3/2, "a request grows with the channels")
-		}
-	})
 }

@@ -46,7 +46,8 @@ type Status struct {
 	Pools        []PoolStatus       `json:"pools"`
 	Verification VerificationStatus `json:"verification"`
 	// SettingConflicts is expected during a rolling restart that changes a setting.
-	SettingConflicts []SettingConflict `json:"setting_conflicts,omitempty"`
+	SettingConflicts  []SettingConflict `json:"setting_conflicts,omitempty"`
+	IsWebhookWithheld bool              `json:"webhook_withheld,omitempty"`
 	// LoadAgeSeconds is the age of Capacity, Demand, Admitted, CutLine and Pools, which come from the controller.
 	LoadAgeSeconds float64   `json:"load_age_seconds"`
 	Problems       []Problem `json:"problems"` // The result of Diagnose.

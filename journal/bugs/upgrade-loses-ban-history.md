@@ -1,0 +1,17 @@
+# After an upgrade, a ban missed a broadcast that had just ended
+
+**Found by** an independent test of an upgrade with all servers stopped, by a model, as one clip that played after a ban.
+
+**Symptom.** A broadcast ended 70 s before the upgrade of a busy cluster, and its channel was banned afterward. Its recording and clip returned at the lift: 18 items of 40 channels. An idle cluster passed.
+
+**Cause.** A snapshot of format version 4 [has no history](history-is-lost-when-a-shard-moves.md), and a busy shard has replaced its log with one. A rolling upgrade has the same gap.
+
+**Fix.** For items of that format the catalog stands in. The server that answers a ban withdraws all windows from the first one on whose recording became ready, or whose live clip was cut, within `retention`.
+That takes the wall clock, because those items have no revision for their end. In the same run 2 items remained, of bans that release 0.4.0 had answered by its own rule.
+
+**Cost.** A ban reads etcd once more. For `retention` after an upgrade, it reaches further back by the time that a recording needed to become ready.
+
+**Test.** `TestBanWithdrawsTheRecentWindowsOfFormatVersion4`.
+
+**Open.** Such a broadcast gives no evidence. If it is unrecorded and its clips are older than `retention`, they return: neither the snapshot nor the catalog says whether it ended a minute or an hour ago,
+so only hiding every channel's last broadcast would cover them. `TestBanAfterASnapshotOfVersion4CoversAnEndedBroadcast` shows the missing history.
