@@ -636,3 +636,7 @@ The expected failure `TestSRTStreamIsReadHoweverLongItWaits` required a queue wi
 ## Channels in one restore
 
 The expected failure `TestBatchesOfChannelsAreBounded` required batches of channels, which [were rejected](bugs/large-backup-cannot-be-restored.md). `TestLimitOfARestoreGrowsWithTheMemory` replaces it. No second reader has seen this.
+
+## The rank of whole jobs
+
+A selection now has its channel's rank in both latency modes, so two comparisons in `shedding/line_test.go` expect it instead of the zero rank.

@@ -98,6 +98,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 			jobs = append(jobs, job.Job{
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},
 				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, IsBroadcastStart: s.Index < 2, Deadline: c.getDeadline(s),
+				Rank: c.rank,
 			})
 		}
 	}

@@ -192,6 +192,14 @@ func TestObstacleGivesASegmentWholeJobs(t *testing.T) {
 	}
 }
 
+func TestWholeJobHasTheRankOfItsSelection(t *testing.T) {
+	o, rank := newOwnerWithPartJobs(t), job.Rank{Priority: 2, Viewers: 30}
+	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output, bool) job.Selection { return job.Selection{Count: 1, Rank: rank} })
+	require.NoError(t, err)
+	o.commit(records)
+	require.Equal(t, rank, o.GetJobs(0)[0].Rank)
+}
+
 func TestRenditionWithALowFrameRateGivesSegmentsWholeJobs(t *testing.T) {
 	for frameRate, expected := range map[float64]job.StreamObstacle{5: job.ObstacleLowFrameRate, 10: job.NoObstacle} {
 		o := newOwnerWithPartJobs(t)

@@ -44,6 +44,8 @@ type Job struct {
 	IsProtected bool
 	// IsBroadcastStart is set for a broadcast's first two segments.
 	IsBroadcastStart bool `json:",omitempty"`
+	// Rank is as in Feed.
+	Rank Rank `json:",omitzero"`
 	// IsHandedOver is set if the shard's previous owner keeps its workers, and so schedules the job until its deadline.
 	IsHandedOver bool `json:",omitempty"`
 	// Deadline is the instant on the owner's monotonic clock by which the result must be stored and accepted.

@@ -21,7 +21,7 @@ type Selection struct {
 	Effort media.Effort
 	// IsProtected is set for a protected channel; see Job.IsProtected.
 	IsProtected bool
-	// Rank is passed on to the feeds of a segment with parts. It is not committed.
+	// Rank is passed on to the jobs or feeds of the segment. It is not committed.
 	Rank Rank
 	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.
 	Extension time.Duration

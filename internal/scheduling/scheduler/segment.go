@@ -56,6 +56,8 @@ type segment struct {
 	// suspension.go describes these.
 	isOversized, hasProbe bool
 	pixelRate             float64
+	// isSurplus is set by reviewSurplus.
+	isSurplus bool
 	// preemptedAt is when streams last had to yield to it.
 	preemptedAt time.Duration
 }

@@ -205,15 +205,10 @@ func (s *Scheduler) preemptStreamsForJobs() {
 		return
 	}
 	for _, g := range s.queue {
-		rendition, timeout := g.pending.GetFirst(), g.deadline-s.now
-		claim := computeTier(g.isProtected, rendition)
-		if claim >= firstOptionalTier || g.isHandedOver || !g.isProtected && !s.isLateStart(g, s.now) {
+		if !s.needsPreemption(g) {
 			continue
 		}
-		encodeTime := toDuration(s.estimateMissingWork(g, rendition) / s.model.typicalSpeed)
-		if !s.isLateStart(g, s.now+encodeTime) || s.now-g.queuedAt < maxChoiceTime {
-			continue
-		}
+		claim, encodeTime, timeout := g.getTier(g.pending.GetFirst()), s.estimateFirstJobTime(g), g.deadline-s.now
 		if !s.hasIdleSlots {
 			s.starvedTier = min(s.starvedTier, claim)
 		}
@@ -224,6 +219,18 @@ func (s *Scheduler) preemptStreamsForJobs() {
 			}
 		}
 	}
+}
+
+// needsPreemption reports whether the first pending job of a waiting segment may take its slot from streams now.
+func (s *Scheduler) needsPreemption(g *segment) bool {
+	if g.getTier(g.pending.GetFirst()) >= firstOptionalTier || g.isHandedOver || !g.isProtected && !s.isLateStart(g, s.now) {
+		return false
+	}
+	return s.isLateStart(g, s.now+s.estimateFirstJobTime(g)) && s.now-g.queuedAt >= maxChoiceTime
+}
+
+func (s *Scheduler) estimateFirstJobTime(g *segment) time.Duration {
+	return toDuration(s.estimateMissingWork(g, g.pending.GetFirst()) / s.model.typicalSpeed)
 }
 
 // countPrecedingThreads returns the threads of the worker's bundles that no stream of the request may slow down.

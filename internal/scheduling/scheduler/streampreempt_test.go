@@ -13,7 +13,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // addChannel returns a fixture for another channel of the same scheduler and ladder.
@@ -126,21 +125,27 @@ func TestLowestJobOfAProtectedChannelPreemptsALowestStream(t *testing.T) {
 	require.Contains(t, summarizeActions(f.advance(testPartDuration)), step{ActionAssign, 1, job.NewBundle(j.ID)})
 }
 
-// The job's channel has the default rank. See journal/bugs/lowest-stream-precedes-lowest-job.md.
-func TestLowestJobPreemptsALowestStreamOfALowerRank(t *testing.T) {
-	knownbug.ExpectFailure(t, "does not contain", func(t *testing.T) {
-		f := newStreamFixture(t, 1, 0.9).addChannel(2, job.Rank{Priority: -1})
-		f.requireStart(f.savePart(), job.LowestRendition, 0)
-		bundle := f.addJob(0, time.Second, media.TargetDuration)
-		var actions []step
-		for range media.TargetDuration / testPartDuration {
-			for id := range f.streams {
-				f.RecordStreamPart(f.time, id, testPartDuration*9/10)
-			}
-			actions = append(actions, summarizeActions(slices.Concat(f.advance(testPartDuration), f.savePart()))...)
+// runLowestJobBesideStream reports whether a job of the default rank gets the only slot from a stream of streamRank.
+func runLowestJobBesideStream(t *testing.T, streamRank job.Rank) (isAssigned bool) {
+	f := newStreamFixture(t, 1, 0.9).addChannel(2, streamRank)
+	f.requireStart(f.savePart(), job.LowestRendition, 0)
+	bundle := f.addJob(0, time.Second, media.TargetDuration)
+	var actions []step
+	for range media.TargetDuration / testPartDuration {
+		for id := range f.streams {
+			f.RecordStreamPart(f.time, id, testPartDuration*9/10)
 		}
-		require.Contains(t, actions, step{ActionAssign, 1, bundle})
-	})
+		actions = append(actions, summarizeActions(slices.Concat(f.advance(testPartDuration), f.savePart()))...)
+	}
+	return slices.Contains(actions, step{ActionAssign, 1, bundle})
+}
+
+func TestLowestJobPreemptsALowestStreamOfALowerRank(t *testing.T) {
+	require.True(t, runLowestJobBesideStream(t, job.Rank{Priority: -1}))
+}
+
+func TestLowestJobLeavesALowestStreamOfAHigherRank(t *testing.T) {
+	require.False(t, runLowestJobBesideStream(t, job.Rank{Priority: 1}))
 }
 
 // Workers deliver at random times with arbitrary busy times, fail, and change their slots.

@@ -38,36 +38,61 @@ func (f *feed) getTier(rendition int) tier {
 	return computeTier(f.IsProtected, rendition)
 }
 
-// reviewSurplus is the cut line of the lowest rendition. While some feeds lack its stream, it marks as much work as they
-// have among the feeds of the lowest ranks, which then yield to the others. If every feed could preempt any of a lower
-// rank, one missing stream would displace all in turn. It is called by each sweep.
+func (g *segment) getTier(rendition int) tier {
+	if rendition == 0 && g.isSurplus {
+		return computeTier(g.isProtected, 0) + 1
+	}
+	return computeTier(g.isProtected, rendition)
+}
+
+// lowestDemand is the lowest rendition of one channel: its open feed, or a segment whose whole job lacks a slot.
+type lowestDemand struct {
+	rank    job.Rank
+	work    float64 // Per second, for a job until its deadline.
+	feed    *feed
+	segment *segment
+}
+
+// reviewSurplus is the cut line of the lowest rendition. While some feeds lack its stream, or some of its whole jobs a slot,
+// it marks as much work as they have among those of the lowest ranks, which then yield to the others. If every feed could
+// preempt any of a lower rank, one missing stream would displace all in turn. It is called by each sweep.
 func (s *Scheduler) reviewSurplus() {
+	var demands []lowestDemand
 	var missingWork float64
 	for _, f := range s.feedList {
 		if !f.hasNext && (f.pending.Contains(0) || f.isLowestAbandoned) {
 			missingWork += f.sumWork(job.LowestRendition)
 		}
 	}
+	for _, g := range s.queue {
+		if len(s.streams) == 0 || !s.isLateStart(g, s.now) {
+			break
+		}
+		// Without isLowestOverloaded, higher renditions can yield, and a preempted lowest stream would only add gaps.
+		if g.isSurplus = false; s.isLowestOverloaded && g.pending.Contains(0) && !g.isProtected && s.needsPreemption(g) {
+			work := s.estimateMissingWork(g, 0) / max(g.deadline-s.now, s.leaseDuration).Seconds()
+			demands, missingWork = append(demands, lowestDemand{rank: g.tasks[0].Rank, work: work, segment: g}), missingWork+work
+		}
+	}
 	if missingWork == 0 && !s.hasSurplus {
 		return
 	}
-	open := s.feedBuffer[:0]
 	for _, f := range s.feedList {
 		if f.isSurplus = false; !f.hasNext {
-			open = append(open, f)
+			demands = append(demands, lowestDemand{rank: f.Rank, work: f.sumWork(job.LowestRendition), feed: f})
 		}
 	}
-	slices.SortStableFunc(open, func(a, b *feed) int { return a.Rank.Compare(b.Rank) })
+	slices.SortStableFunc(demands, func(a, b lowestDemand) int { return a.rank.Compare(b.rank) })
 	s.hasSurplus = missingWork > 0
-	for _, f := range open {
-		work := f.sumWork(job.LowestRendition)
-		if missingWork < work/2 {
+	for _, demand := range demands {
+		if missingWork < demand.work/2 {
 			break
 		}
-		if f.isSurplus, missingWork = true, missingWork-work; f.previous != nil {
+		missingWork -= demand.work
+		if f := demand.feed; f == nil {
+			demand.segment.isSurplus = true
+		} else if f.isSurplus = true; f.previous != nil {
 			f.previous.isSurplus = true
 		}
 	}
-	clear(open)
-	s.feedBuffer = open
 }

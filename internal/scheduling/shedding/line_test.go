@@ -116,7 +116,7 @@ func TestEconomyPrecedesSheddingOnlyIfTheEncoderHasIt(t *testing.T) {
 		require.Equal(t, hasEconomy, status.EconomyChannelCount > 0)
 		expected := map[bool]job.Selection{false: {Count: 3}, true: {Count: 4, Effort: media.EffortEconomy}}[hasEconomy]
 		require.Equal(t, expected, tracker.SelectJobs(c.now, channel.Channel{ID: 1}, testLadder, testInfo, testOutputs, false))
-		require.Equal(t, job.Selection{Count: 4}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testLadder, testInfo, testOutputs, false))
+		require.Equal(t, job.Selection{Count: 4, Rank: Rank{Viewers: 1000}}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testLadder, testInfo, testOutputs, false))
 	}
 }
 
@@ -135,7 +135,7 @@ func TestProtectedChannelKeepsItsLadderUntilTheOthersHaveOnlyTheLowest(t *testin
 			selectProtected()
 			c.advance(4 * time.Second)
 		}
-		require.Equal(t, job.Selection{Count: step.expectedCount, IsProtected: true}, selectProtected())
+		require.Equal(t, job.Selection{Count: step.expectedCount, IsProtected: true, Rank: Rank{IsProtected: true}}, selectProtected())
 		require.Equal(t, 1, countSelectedJobs(c.servers[0].Tracker, c.now, 0, 0))
 		require.Equal(t, 1, c.controller.GetStatus().ProtectedChannelCount)
 	}

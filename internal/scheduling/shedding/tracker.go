@@ -123,9 +123,7 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder
 	c.slowWork = t.estimateSlowWork(c, isStreamed)
 	selection := t.applyLine(t.GetLine(), c)
 	selection.Extension = t.computeExtension(c)
-	if isStreamed {
-		selection.Rank = c.rank
-	}
+	selection.Rank = c.rank
 	selection.PartExtension, selection.Obstacle = t.load.ComputePartExtension(&info, outputs)
 	return selection
 }
