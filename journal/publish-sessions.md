@@ -56,6 +56,13 @@ The audit tests that the first evicts nobody. All three, and the takeover below,
 Either answer to the first is wrong for one of the two clients. Refusing loses a file whose sender has exited with 0. Accepting lists media that its client did send, in a request whose outcome it knows to be open.
 The time of the client's FIN would tell them apart on a direct connection, but Linux reports only the last ACK, which a keepalive also sets, and a proxy replaces both. That was not built.
 
+The header `Sparecast-Start-Revision` does not decide it either: any publisher may copy it, also one that closes without reading the answer, and a refused index 0 fails that whole broadcast.
+
+For the second, take a file `a` that reaches server 1, and a file `b` that reaches server 2 while no owner answers. In one history `a` was sent first and delayed by its network or a pause of server 1; in the other `b` was sent first.
+Every server receives the same bytes at the same instants in both. FFmpeg's exit, which orders the files, is a message to no server. The arrival times would give the right order without such a delay, but only if the new owner held every start until all servers had answered, including failed ones.
+
+For the third, the two histories are the same for the others until the link returns. By then the successor is listed, and playlists are append-only, so the older frames can be neither inserted nor appended.
+
 ## A takeover that gets 412
 
 A numbered takeover with `must_continue` disconnects a live stream, and then gets 412, because that stream's last frames have moved `end_ticks`. Its retry succeeds. No other order keeps the promises; these were rejected by reasoning:
@@ -66,7 +73,10 @@ A numbered takeover with `must_continue` disconnects a live stream, and then get
 | Commit first, and disconnect then | The incumbent's unsaved frames, up to a segment, are lost. |
 | Accept the segment after those frames | Timestamps go back, which is what `must_continue` excludes. |
 | Shift it on the server | The publisher's later segments are stored unchanged, so the next one goes back. |
-| Cut the incumbent's segment, and hold its saves instead of disconnecting it | It may work, and was not built. It needs a new verdict between servers, and a cut inside a GOP, after which a resumed stream has a Dependent segment. |
+| Cut the incumbent's segment, and hold its saves instead of disconnecting it | The incumbent goes on sending during the hold. If the retry comes, those frames are discarded although they were received, or they move the end again. It also needs a new verdict, and a cut inside a GOP. Not built. |
+
+So no server can do all three: save what the incumbent has delivered, continue its timestamps, and leave it connected at the 412. The end is final only once the incumbent is disconnected, and the publisher needs that end before it writes its segment.
+A publisher that will retry and one that will give up have sent the same request.
 
 ## How soon a standby takes over
 

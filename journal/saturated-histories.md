@@ -16,4 +16,6 @@ Three runs used `bench` with 120 channels, and two used another load and checker
 - **No object was wrong or lost.** `object_wrong` and `window_short` did not occur, so the causes of the earlier reports, from far larger runs, stay unproven.
 - **Every 404 was for a part,** and was a real bug: a part's URL expired with its window, 24 s after the save instead of after the listing.
 - **Unreadable objects were late:** timeouts, refused handshakes and 503. In the first run, 3,815 sources were in no playlist that a client could read, and nothing recorded them, so those are unproven.
-- **Not traced:** two inversions of the shed order 19 s after the quotas ended; three ended playlists that stayed for 124 to 266 s, probably because each outage restarts their time; and a server whose weight was still 0.35 after 4.5 idle minutes, so that it refused some segments.
+- **A server's weight was still 0.35 after 4.5 idle minutes,** so it refused some segments. By reading, that is the documented pace after a third overload: `WeightController` adds 0.05 every 64 s whatever the load, since an idle server cannot show that it is strong.
+- **Three ended playlists stayed for 124 to 266 s.** By reading, `EndOutage` restarts their 15 or 32 s after every outage, as documented, so they stay until the cluster has served that long without one. No run has confirmed either explanation.
+- **Not traced:** two inversions of the shed order 19 s after the quotas ended.
