@@ -36,6 +36,32 @@ runWatchCases('low latency', {
     });
   },
 
+  /** Two pages open a channel's first broadcast: one before its second segment has a part, and one when that is longer than the first. */
+  async 'parts-start-and-end'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    const seconds = 12, path = await prepareSmallSource({seconds, keyframeInterval: 21, x264Parameters: 'bframes=0'});
+    const [early, late] = await Promise.all(['early', 'late'].map((name) => openPage(name, undefined, 'about:blank')));
+    let playlistCount = 0;
+    await early.page.route(/b\d+-index\.m3u8/, async (route) => {
+      const index = playlistCount++, response = await route.fetch(), text = await response.text();
+      if (index === 1) await sleepSeconds(0.6);
+      await route.fulfill({response, body: index === 0 ? text.replaceAll(/^#EXT-X-PART:.*-1\.\d+\.ts.*\n/gm, '') : text});
+    });
+    await Promise.all([early, late].map(({page}) => page.goto(cluster.getWatchURL())));
+    cluster.startBroadcaster(path);
+    await requireAll([early, late].map(async (viewer) => {
+      await viewer.waitForText('The broadcast has ended');
+      await sleepSeconds(1); // The notice precedes the last frames.
+      const {stalls} = await viewer.measure(0), frames = await viewer.page.evaluate(() => window.recording.frames);
+      const requestCount = readFileSync(join(cluster.directory, `${viewer.name}.log`), 'utf8').match(/-0\.0\.ts/g)?.length ?? 0;
+      t.diagnostic(`${viewer.name}: played from ${frames[0].mediaTime} to ${frames.at(-1).mediaTime} s, pauses ${stalls}`);
+      assert.ok(requestCount <= 1, `${viewer.name} requested the first part ${requestCount} times`);
+      assert.ok(stalls.every((text) => parseFloat(text) < maxInterruptionSeconds), `${viewer.name} stalled for ${stalls}`);
+      assert.ok(frames.at(-1).mediaTime > seconds - 0.1, `${viewer.name} stopped at ${frames.at(-1).mediaTime} s of ${seconds} s`);
+    }));
+    await early.page.unrouteAll({behavior: 'ignoreErrors'});
+  },
+
   /** Viewers behind nginx see paused workers, a killed worker, and a paused and then a killed server. One changes its quality all the time. */
   async 'parts-faults'({t, cluster, openPage}) {
     await cluster.start(ladderArguments, lowLatency);

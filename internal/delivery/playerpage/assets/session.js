@@ -14,6 +14,21 @@ const toleranceSeconds = 0.15;
 const maxRateChange = 0.1;
 /** How long the picture may stand still although later media has arrived. */
 const stuckTimeoutSeconds = 1;
+/** How long a playlist's end tag may wait for hls.js to load the last part. */
+const endTagTimeoutSeconds = 1.5;
+
+/** Corrects two faults of hls.js at the first segment of a playlist with parts. It has no option for either. */
+function patchPartLoading({streamController}) {
+  const {fragmentTracker} = streamController;
+  const shouldLoadParts = streamController.shouldLoadParts.bind(streamController);
+  const detectEvictedFragments = fragmentTracker.detectEvictedFragments.bind(fragmentTracker);
+  // If the open segment is about as long as the first, hls.js would load the first whole, and then wait until the open one is complete.
+  streamController.shouldLoadParts = (details, bufferEnd) => details?.partList?.[0].fragment.sn <= details?.startSN || shouldLoadParts(details, bufferEnd);
+  // It takes an appended part's sequence number 0 for none, marks that segment's parts as evicted, and would append them again.
+  fragmentTracker.detectEvictedFragments = (stream, timeRanges, playlistType, fragment, part, ...rest) => {
+    if (part?.fragment.sn !== 0) detectEvictedFragments(stream, timeRanges, playlistType, fragment, part, ...rest);
+  };
+}
 
 /** Plays the live playlists up to their next discontinuity. */
 export class LiveSession extends Stream {
@@ -33,6 +48,10 @@ export class LiveSession extends Stream {
   /** The channel's position at the video's time 0. The first playlist sets it. */
   #origin;
   #bufferedSequence = -1;
+  /** The index of the last buffered part of that segment, or Infinity if it was loaded whole. */
+  #bufferedPartIndex;
+  /** When a playlist first showed the session's end. */
+  #endTime;
   /** Media from this position on was not listed when the session began, and has not been loaded. */
   #awaitedPosition;
   #progress = {currentTime: -1, time: getTime()};
@@ -41,6 +60,7 @@ export class LiveSession extends Stream {
   constructor(video, preferences, channel, start, position) {
     // The browser evicts played media. With backBufferLength, hls.js can forget a segment's loaded parts, and then stops after it.
     super(video, preferences, {liveDurationInfinity: true});
+    patchPartLoading(this.hls);
     this.#channel = channel;
     this.timeline = channel.timeline;
     this.#start = start;
@@ -71,7 +91,16 @@ export class LiveSession extends Stream {
     if (timeline === this.#channel.timeline && this.#channel.addPlaylist(playlist) && !clipped.isEnded) timeline.partHoldBack = playlist.partHoldBack;
     this.isReloading &&= !clipped.isEnded;
     if (this.#origin === undefined && clipped.entries[0]?.uri) this.#locateStart(clipped.entries);
-    return formatPlaylist(clipped, this.#startPosition - this.#origin || 0);
+    const isEnded = clipped.isEnded && !this.#awaitsLastPart(clipped.entries.at(-1));
+    return formatPlaylist({...clipped, isEnded}, this.#startPosition - this.#origin || 0);
+  }
+
+  /** After an end tag, hls.js does not resume a segment of which it has loaded some parts. */
+  #awaitsLastPart(lastEntry) {
+    this.#endTime ??= getTime();
+    if (!lastEntry?.partCount || getTime() - this.#endTime > endTagTimeoutSeconds) return false;
+    if (this.#bufferedSequence === lastEntry.sequence) return this.#bufferedPartIndex < lastEntry.partCount - 1;
+    return this.hls.inFlightFragments.main.frag?.sn === lastEntry.sequence;
   }
 
   #locateStart(entries) {
@@ -91,6 +120,7 @@ export class LiveSession extends Stream {
 
   #addDownload(fragment, part) {
     this.#bufferedSequence = fragment.sn;
+    this.#bufferedPartIndex = part?.index ?? Infinity;
     const position = this.timeline.findEntry(fragment.sn)?.start + (part?.fragOffset ?? 0);
     if (position > this.#awaitedPosition - toleranceSeconds) {
       if (!this.video.paused && !this.isShifted) this.timeline.addDownload(fragment.sn, position);
@@ -162,7 +192,7 @@ export class LiveSession extends Stream {
   }
 
   /**
-   * The element may never end: hls.js loads no parts that were listed together with the end tag. And a stall
+   * The element never ends if the last part was not loaded within endTagTimeoutSeconds. And a stall
    * leaves the last frames unplayed, which would show briefly once the end is known.
    */
   #isAtEnd() {
