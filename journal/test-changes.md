@@ -640,3 +640,7 @@ The expected failure `TestBatchesOfChannelsAreBounded` required batches of chann
 ## The rank of whole jobs
 
 A selection now has its channel's rank in both latency modes, so two comparisons in `shedding/line_test.go` expect it instead of the zero rank.
+
+## A lost audio frame in a numbered segment
+
+The expected failure `TestNumberedSegmentGetsSilenceForALostAudioFrame` required `ErrIrregular` from `InspectUpload`. The fix is a separate step, since servers of release 0.4.0 must agree on the other repairs. The test now uploads the segment and counts the stored frames, and `TestOnlyLostAudioFramesGetSilence` has its former input.

@@ -143,7 +143,8 @@ func (b *backend) AppendSource(_ context.Context, source timeline.Source) (timel
 			return timeline.Receipt{}, timeline.ErrBroadcastClosed
 		}
 		expectedIndex = int64(len(state.saved) - first)
-		if sequence := int64(first) + source.Index; source.Index < expectedIndex && state.saved[sequence].Object.Checksum == source.Object.Checksum {
+		if sequence := int64(first) + source.Index; source.Index < expectedIndex &&
+			slices.Contains([]uint64{source.Object.Checksum, source.AlternateChecksum}, state.saved[sequence].Object.Checksum) {
 			return timeline.Receipt{Sequence: sequence, IsDuplicate: true}, nil
 		}
 	}

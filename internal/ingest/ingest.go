@@ -22,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/spool"
@@ -82,6 +83,7 @@ type Options struct {
 	Registry   Registry
 	Objects    ObjectWriter
 	Router     Router
+	Format     *wire.Format
 	// PartReader is needed only for numbered segments that arrive in several requests.
 	PartReader PartReader
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.

@@ -10,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -38,11 +39,16 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		}
 		u.HasTrackGap = u.HasTrackGap || inspection.HasTrackGap && u.exactDuration == 0 // push has filled the audio, and says it.
 		u.hasExtraAudio = u.hasExtraAudio || inspection.AudioTrackCount > 1
-		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (aac.AudioConfig{}) {
+		switch {
+		case errors.Is(err, mpegts.ErrIrregular) || previousAudio != (aac.AudioConfig{}):
+			if repaired, err = mpegts.Repair(data, previousAudio, listedGap, u.exactDuration); err != nil {
+				return newInputError(err)
+			}
+			u.isRepaired = true
+		case inspection.HasLostAudioFrames && len(u.source.Parts) == 0: // Parts may have been listed.
+			repaired = bytes.Clone(data)
+		default:
 			return newInputError(cmp.Or(s.acceptInspection(u, len(data), inspection, err), u.checkWholeParts(data)))
-		}
-		if repaired, err = mpegts.Repair(data, previousAudio, listedGap, u.exactDuration); err != nil {
-			return newInputError(err)
 		}
 		return mpegts.ErrIrregular
 	}
@@ -50,13 +56,30 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		return err
 	}
 	inspection, err := mpegts.Inspect(repaired, u.exactDuration)
+	if err == nil && inspection.HasLostAudioFrames {
+		if repaired, err = s.fillLostAudioFrames(u, repaired); err == nil {
+			inspection, err = mpegts.Inspect(repaired, u.exactDuration)
+		}
+	}
 	if err := s.acceptInspection(u, len(repaired), inspection, err); err != nil {
 		return newInputError(err)
 	}
-	u.isRepaired, u.source.Parts = true, nil
+	u.source.Parts = nil
 	request.Body, request.Size, request.Validate = bytes.NewReader(repaired), len(repaired), nil
 	u.source.Object, err = s.options.Objects.Write(ctx, request)
 	return err
+}
+
+// fillLostAudioFrames returns the bytes to store for a segment with lost audio frames. Servers of format version 4 leave the gaps.
+// A retry may arrive on the other side of the version's rise, so the owner also gets the checksum of the other bytes.
+func (s *Service) fillLostAudioFrames(u *upload, data []byte) ([]byte, error) {
+	filled, err := mpegts.FillLostAudioFrames(data)
+	if s.options.Format.GetVersion() < 5 {
+		u.source.AlternateChecksum = object.ComputeChecksum(filled)
+		return data, err
+	}
+	u.source.AlternateChecksum, u.isRepaired = object.ComputeChecksum(data), true
+	return filled, err
 }
 
 // acceptInspection completes u from the result of an inspection, and checks the limits.

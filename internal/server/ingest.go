@@ -37,7 +37,7 @@ func (s *server) buildIngest() (err error) {
 		DerivePassphrase: s.deriveSRTPassphrase, GetLatencyMode: s.getLatencyMode, PartReader: partReader{s.router, s.replica},
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
-		GetRevision: s.membership.GetRevision, AdvanceRevision: s.shards.AdvanceRevision,
+		GetRevision: s.membership.GetRevision, AdvanceRevision: s.shards.AdvanceRevision, Format: &s.format,
 		RefusesHedges: hedges.refusesHedges, WaitUntilOrphaned: hedges.waitUntilOrphaned,
 		WaitForCore: s.waitForCore, OnRefusal: s.reporter.RecordRefusal,
 		IsIsolated: s.isCutOff, IsDraining: s.drain.isActive, Logger: s.logger, Registerer: s.metrics,

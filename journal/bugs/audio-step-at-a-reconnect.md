@@ -20,6 +20,8 @@
 
 - **Failed.** Silence up to the end of every stream changed valid files, which two tests refuse. After a clean end, a gap of two frames therefore stays.
 - **Cost.** A broadcast that continues another loses the sound before its first picture, usually one frame. That was already so without B-frames.
-- **Open.** A numbered segment that `push` did not cut keeps a gap of up to 100 ms. Its repair must give the same bytes on every server, also during an upgrade, or a retry gets 409.
+- **Numbered segments** get the same silence from format version 5 (`mpegts.FillLostAudioFrames`). A gap that later timestamps take back is jitter, and the segment stays unchanged.
+  A retry must not get 409 while the version rises, so a server computes both forms, and the owner accepts the checksum of either. That costs one more copy of such a segment, which also loses its unread tracks, as in any repair.
+- **Open.** A frame that is lost exactly between two numbered segments, or in parts that `push` did not cut, gets no silence. Parts are listed before their segment is complete.
   A successor with fewer B-frames than its predecessor can still start too early, since the log does not say where the audio ends.
-- **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestLostAudioFramesLeaveNoStep`, and the player case above. `TestNumberedSegmentGetsSilenceForALostAudioFrame` is expected to fail.
+- **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestLostAudioFramesLeaveNoStep`, `TestNumberedSegmentGetsSilenceForALostAudioFrame`, `TestOnlyLostAudioFramesGetSilence`, `TestRetryInAnotherFormatVersionIsADuplicate`, and the player case above.

@@ -210,6 +210,7 @@ func (c *Channel) findReceipt(source *Source) (Receipt, error) {
 	case saved == nil:
 		return Receipt{}, fmt.Errorf("index %d: %w", source.Index, ErrIndexExpired)
 	case source.IsOpen && len(source.Parts) < len(saved.Parts): // A delayed attempt. Nothing can be built on its bytes.
+	case source.AlternateChecksum != 0 && saved.Object.Checksum == source.AlternateChecksum:
 	case saved.Object.Checksum != source.Object.Checksum || saved.Object.Size != source.Object.Size:
 		return Receipt{}, &IndexConflictError{Index: source.Index, ExpectedIndex: c.broadcast.nextIndex}
 	}

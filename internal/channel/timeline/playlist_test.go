@@ -281,3 +281,18 @@ func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
 	o.advance(minListingDuration - time.Second)
 	require.Zero(t, o.GetPosition(SourceIndex, ViewGaps).FirstSequence)
 }
+
+func TestRetryInAnotherFormatVersionIsADuplicate(t *testing.T) {
+	o := newOwner(t)
+	first := o.newSource("a", 0)
+	first.Object.Checksum, first.AlternateChecksum = 4, 5
+	o.save(first, 4)
+	retry := o.newSource("a", 0)
+	retry.Object.Checksum, retry.AlternateChecksum, retry.Object.Size = 5, 4, first.Object.Size+1
+	receipt, err := o.upload(retry, 4)
+	require.NoError(t, err)
+	require.Equal(t, Receipt{IsDuplicate: true}, receipt)
+	retry.AlternateChecksum += 2
+	_, err = o.upload(retry, 4)
+	require.Equal(t, &IndexConflictError{Index: 0, ExpectedIndex: 1}, err)
+}

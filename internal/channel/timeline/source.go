@@ -60,6 +60,8 @@ type Source struct {
 	IsOpen bool         `json:",omitempty"`
 	// BaseChecksum is the Object.Checksum of the open segment that Object extends, if there is one. It is not stored.
 	BaseChecksum uint64 `json:",omitempty"`
+	// AlternateChecksum, unless it is 0, is the Object.Checksum of the same upload in another format version. It is not stored.
+	AlternateChecksum uint64 `json:",omitempty"`
 	// LatencyMode is for the session that index 0 opens if it has none. It is not stored.
 	LatencyMode channel.LatencyMode `json:",omitempty"`
 	// NextLadder is the channel's named ladder, for a window that the source opens. The owner sets it. Nil selects the configured one.

@@ -64,6 +64,39 @@ func Repair(data []byte, previousAudio aac.AudioConfig, listedGap LeadingGap, ex
 	return Mux(nil, collector.stream), nil
 }
 
+// FillLostAudioFrames returns a segment that InspectUpload accepts, with silence in the audio gaps that are too short for Repair.
+func FillLostAudioFrames(data []byte) ([]byte, error) {
+	stream, err := Demux(data)
+	if err != nil {
+		return nil, err
+	}
+	stream.Audio = fillLostFrames(stream.Audio)
+	return Mux(nil, stream), nil
+}
+
+// fillLostFrames returns audio with silence for its lost frames. If the samples would then outlast
+// the timestamps, the gaps are only jitter, and it returns audio unchanged.
+func fillLostFrames(audio []media.Sample) []media.Sample {
+	if len(audio) == 0 {
+		return audio
+	}
+	first, last := audio[0], audio[len(audio)-1]
+	filled := aac.FillLostFrames(audio, aac.GetAudioConfig(first.Data), first.PTS, last.PTS)
+	if filled.SilenceTicks == 0 {
+		return audio
+	}
+	header, _ := aac.ParseADTSHeader(first.Data)
+	sampleCount := 0
+	for _, frame := range filled.Frames[:len(filled.Frames)-1] {
+		frameHeader, _ := aac.ParseADTSHeader(frame.Data)
+		sampleCount += frameHeader.SampleCount
+	}
+	if header.ConvertSamples(sampleCount-header.SampleCount*3/4) > last.PTS-first.PTS {
+		return audio
+	}
+	return filled.Frames
+}
+
 // moveTrailingSEI puts the SEI units that follow an access unit's last slice before its first. A player would start
 // the next segment's first frame at them, in a PES packet that has no timestamps left for that frame.
 func moveTrailingSEI(accessUnit []byte) []byte {

@@ -12,7 +12,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // See journal/bugs/long-audio-frames-get-silence.md.
@@ -38,20 +37,42 @@ func TestAudioMayStartOneLongFrameAfterTheVideo(t *testing.T) {
 }
 
 // See journal/bugs/audio-step-at-a-reconnect.md.
-func TestNumberedSegmentGetsSilenceForALostAudioFrame(t *testing.T) {
-	knownbug.ExpectFailure(t, "the segment needs a repair", func(t *testing.T) {
-		const second = media.TicksPerSecond
+func TestOnlyLostAudioFramesGetSilence(t *testing.T) {
+	const second, frameTicks = media.TicksPerSecond, mpegtstest.AudioFrameTicks
+	newStream := func() mpegts.Stream {
 		stream := mpegts.Stream{Layout: mpegts.NewLayout(0, true)}
 		for dts := int64(0); dts < 4*second; dts += second / 30 {
 			stream.Video = append(stream.Video, mpegtstest.NewVideoFrame(dts, dts, dts == 0, 10))
 		}
-		for pts := int64(0); pts < 4*second; pts += mpegtstest.AudioFrameTicks {
+		for pts := int64(0); pts < 4*second; pts += frameTicks {
 			stream.Audio = append(stream.Audio, mpegtstest.NewAudioFrame(t, pts, 10))
 		}
-		stream.Audio = slices.Delete(stream.Audio, 100, 102)
-		_, err := mpegts.InspectUpload(mpegts.Mux(nil, stream), 4*time.Second)
-		require.ErrorIs(t, err, mpegts.ErrIrregular, "the segment needs a repair")
-	})
+		return stream
+	}
+	hasLostFrames := func(data []byte) bool {
+		inspection, err := mpegts.InspectUpload(data, 4*time.Second)
+		require.NoError(t, err)
+		return inspection.HasLostAudioFrames
+	}
+	complete := newStream()
+	require.False(t, hasLostFrames(mpegts.Mux(nil, complete)))
+	for lostCount := 1; lostCount <= 4; lostCount++ {
+		lossy := newStream()
+		lossy.Audio = slices.Delete(lossy.Audio, 100, 100+lostCount)
+		require.True(t, hasLostFrames(mpegts.Mux(nil, lossy)), "%d lost frames", lostCount)
+		data, err := mpegts.FillLostAudioFrames(mpegts.Mux(nil, lossy))
+		require.NoError(t, err)
+		require.False(t, hasLostFrames(data))
+		filled, err := mpegts.Demux(data)
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc(complete.Audio, filled.Audio, func(a, b media.Sample) bool { return a.PTS == b.PTS }), "PTS after %d lost frames", lostCount)
+		require.Equal(t, lossy.Audio, slices.Delete(filled.Audio, 100, 100+lostCount))
+	}
+
+	jittered := newStream()
+	jittered.Audio[100].PTS += frameTicks * 15 / 16
+	jittered.Audio[100].DTS = jittered.Audio[100].PTS
+	require.False(t, hasLostFrames(mpegts.Mux(nil, jittered)), "one late frame")
 }
 
 func TestRepairConvertsAudioInAnotherFormat(t *testing.T) {

@@ -50,6 +50,8 @@ type Inspection struct {
 	LeadingGap      LeadingGap // Set by InspectUpload.
 	// HasTrackGap is set by InspectUpload if one track skips time that the other does not.
 	HasTrackGap bool
+	// HasLostAudioFrames is set if FillLostAudioFrames has a gap to fill.
+	HasLostAudioFrames bool
 }
 
 // KeyframeSpans holds the times into which its keyframes and recovery points divide a segment. First is 0 if it starts with one.
@@ -106,7 +108,7 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 	spans.Longest = max(media.ConvertToDuration(longestInterval), spans.Last)
 	return Inspection{
 		Info: info, AudioTrackCount: c.demuxer.audioTrackCount,
-		Keyframes: spans,
+		Keyframes: spans, HasLostAudioFrames: len(fillLostFrames(stream.Audio)) > len(stream.Audio),
 	}, nil
 }
 
