@@ -27,4 +27,4 @@ These frames stay as they arrived, and are marked for MP4 files:
 - Those of numbered segments from other muxers, since a new numbering would have to continue in the next request (`TestNumberedSegmentDecodesStrictlyAfterLostPackets`, an expected failure).
 - Those with field pictures, long-term references or `pic_order_cnt_type` 1, and those before the next IDR picture after a start at a recovery point or after frames that the publisher omitted.
 
-The loss of [a multiple of 16 packets](mp4-after-lost-frames.md) is not detected. Some muxers count wrongly, and joined files restart their counters. So a skip also counts as none if most counters skip, if the PES packet has its declared length, or if it restarts at 0 in every PES packet, or at a keyframe with the PAT's (`TestWrongCountersChangeNoLiveFrame`).
+The loss of [a multiple of 16 packets](mp4-after-lost-frames.md) is not detected. Some muxers count wrongly, and joined files restart their counters. So a skip also counts as none if most counters skip, if the PES packet has its declared length, if it restarts at 0 in every PES packet (`TestWrongCountersChangeNoLiveFrame`), or [at a join](joined-files-lose-intact-frames.md).

@@ -5,8 +5,11 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -122,5 +125,66 @@ func BenchmarkLiveDemuxer(b *testing.B) {
 				require.NoError(b, err)
 			}
 		})
+	}
+}
+
+// See journal/bugs/joined-files-lose-intact-frames.md.
+func TestJoinedFilesChangeNoLiveFrame(t *testing.T) {
+	t.Parallel()
+	input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=64x64:d=40 -c:v libx264 -threads 1 -bf 0 -g 5 -sc_threshold 0 -crf 30 -f mpegts -")
+	for name, test := range map[string]struct {
+		options  string
+		fileStep int
+	}{
+		"a file for each frame": {"-f segment -segment_time 0.01 -break_non_keyframes 1 DIRECTORY/%04d.ts", 1},
+		"every second GOP":      {"-f hls -hls_time 0.1 -hls_segment_filename DIRECTORY/%04d.ts DIRECTORY/index.m3u8", 2},
+		"a file for each GOP":   {"-f segment -segment_time 0.01 DIRECTORY/%04d.ts", 1},
+		"files of four frames":  {"-f segment -segment_time 0.133 -break_non_keyframes 1 DIRECTORY/%04d.ts", 1},
+	} {
+		directory := t.TempDir()
+		mpegtstest.RunFFmpeg(t, input, "-i - -c copy "+strings.ReplaceAll(test.options, "DIRECTORY", directory))
+		paths, err := filepath.Glob(filepath.Join(directory, "*.ts"))
+		require.NoError(t, err)
+		require.Greater(t, len(paths), 200, name)
+		var joined []byte
+		for index := 0; index < len(paths); index += test.fileStep {
+			data, err := os.ReadFile(paths[index])
+			require.NoError(t, err)
+			joined = append(joined, data...)
+		}
+		require.True(t, reflect.DeepEqual(mpegtstest.ReadFrames(t, joined).Video, readLiveVideo(t, joined)), name)
+	}
+}
+
+// No stuffing shows that such a frame is complete.
+func TestFrameThatFillsItsLastPacketIsKeptAtAJoin(t *testing.T) {
+	t.Parallel()
+	const videoPID, adaptationFlag = 0x100, 0x20
+	for name, test := range map[string]struct {
+		options    string
+		getCounter func(next byte) byte
+	}{
+		"counters restart":                {"-g 250", func(byte) byte { return 0 }},
+		"counters skip before a keyframe": {"-g 2", func(next byte) byte { return next + 5 }},
+	} {
+		input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=96x64:d=120 -c:v libx264 -threads 1 -preset veryfast -bf 0 -sc_threshold 0 -crf 15 -pat_period 0.001 "+test.options+" -f mpegts -")
+		expected := mpegtstest.ReadFrames(t, input).Video
+		counters, isFull, frameCount, joinCount := map[int]byte{}, false, 0, 0
+		for packet := range slices.Chunk(input, mpegts.PacketSize) {
+			pid := int(packet[1]&0x1f)<<8 | int(packet[2])
+			if pid == 0 && isFull && frameCount%2 == 0 {
+				for other, next := range counters {
+					counters[other] = test.getCounter(next)
+				}
+				joinCount++
+			}
+			if pid == videoPID && packet[1]&0x40 != 0 {
+				frameCount++
+			}
+			isFull = pid == videoPID && packet[3]&adaptationFlag == 0
+			packet[3], counters[pid] = packet[3]&0xf0|counters[pid]&0x0f, counters[pid]+1
+		}
+		require.Positive(t, joinCount, name)
+		require.True(t, reflect.DeepEqual(expected, readLiveVideo(t, input)), "%s: frames after %d joins", name, joinCount)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
@@ -36,6 +37,8 @@ type Demuxer struct {
 	ignoresLosses bool
 	// isVideoStuffed is set if the latest video packet has stuffing, with which muxers end a PES packet.
 	isVideoStuffed bool
+	// hasPATSinceVideo is set if a PAT has followed the latest video packet, as at the start of a file.
+	hasPATSinceVideo bool
 	// countsAcrossPES is set once a video PES packet has started with a counter other than 0.
 	countsAcrossPES bool
 	// audioTicksSinceVideo is the audio that has followed the latest video packet.
@@ -133,9 +136,20 @@ func (d *Demuxer) flush(isCleanEnd bool) error {
 	return errors.Join(d.video.flush(), d.audio.flush())
 }
 
-// hasStuffing reports whether an adaptation field, which is nil if absent, serves only to fill its packet.
+// hasStuffing reports whether an adaptation field, which is nil if absent, is longer than its content (ISO/IEC 13818-1, table 2-6).
 func hasStuffing(adaptation []byte) bool {
-	return adaptation != nil && (len(adaptation) == 0 || adaptation[0] == 0)
+	const originalPCRFlag, splicingPointFlag, privateDataFlag, extensionFlag, pcrSize = 0x08, 0x04, 0x02, 0x01, 6
+	if len(adaptation) == 0 || adaptation[0] == 0 {
+		return adaptation != nil
+	}
+	flags := adaptation[0]
+	size := 1 + pcrSize*bits.OnesCount8(flags&(pcrFlag|originalPCRFlag)) + bits.OnesCount8(flags&splicingPointFlag)
+	for _, flag := range [...]byte{privateDataFlag, extensionFlag} {
+		if flags&flag != 0 && size < len(adaptation) {
+			size += 1 + int(adaptation[size])
+		}
+	}
+	return size < len(adaptation)
 }
 
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
@@ -155,13 +169,14 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 	isStart, counter := packet[1]&startFlag != 0, packet[3]&counterMask
 	switch binary.BigEndian.Uint16(packet[1:]) & pidMask {
 	case patPID: // First, because 0 also stands for a PID that is not known yet.
+		d.hasPATSinceVideo = true
 		if d.counters.pat.acceptPacket(&d.layout.PAT, counter, payload) {
 			return d.pat.readPayload(payload, isStart)
 		}
 	case d.layout.Video.Number:
 		if d.counters.video.acceptPacket(&d.layout.Video, counter, payload) {
 			d.checkVideoCounter(counter, isStart, adaptation)
-			d.isVideoStuffed, d.audioTicksSinceVideo = hasStuffing(adaptation), 0
+			d.isVideoStuffed, d.hasPATSinceVideo, d.audioTicksSinceVideo = hasStuffing(adaptation), false, 0
 			err := d.video.readPayload(payload, isStart)
 			if isStart && !d.hasPCR {
 				d.readPCR(adaptation)
@@ -182,14 +197,16 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 
 // checkVideoCounter records a loss before a video packet that was accepted.
 func (d *Demuxer) checkVideoCounter(counter uint8, isStart bool, adaptation []byte) {
-	const discontinuityFlag, randomAccessFlag = 0x80, 0x40
+	const discontinuityFlag = 0x80
 	var flags byte
 	if len(adaptation) > 0 {
 		flags = adaptation[0]
 	}
 	if d.counters.video.followsLoss && flags&discontinuityFlag == 0 && !d.ignoresLosses {
-		// The counter restarts in another file, like that of the PAT, and in each PES packet of some muxers.
-		isRestart := isStart && counter == 0 && (flags&randomAccessFlag != 0 && d.layout.PAT.NextCounter == 1 || !d.countsAcrossPES)
+		// Another file starts with a PAT. Both counters restart, or both skip before a keyframe.
+		// Some muxers restart the counter in each PES packet.
+		startsFile := d.hasPATSinceVideo && (counter == 0 && d.layout.PAT.NextCounter == 1 || flags&randomAccessFlag != 0 && !d.counters.pat.isContinued)
+		isRestart := isStart && (startsFile || counter == 0 && !d.countsAcrossPES)
 		d.video.recordLoss(isStart, d.isVideoStuffed || isRestart)
 	}
 	d.countsAcrossPES = d.countsAcrossPES || isStart && counter != 0
