@@ -149,6 +149,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [flaky-tests](flaky-tests.md): tests that failed on a busy machine
 - [real-time-suites](real-time-suites.md): the stages of CI with real processes, under stalls and a slow disk
 - [restored-checks](restored-checks.md): the loosened checks, what replaced each, and what they found
+- [weakened-promises](weakened-promises.md): which earlier promises are kept, and which are known issues
 - [test-changes](test-changes.md): whether replaced tests are as strict
 
 ## Reviews and runs

@@ -20,3 +20,4 @@ The simulator does not shed for its servers' load, so the first test has a fluid
 | 0.8 | 10.3, 0.49 | 6.4, 0.40 | 3.7, 0.25 | 2.5, 0.49 |
 
 What remains is the probe: each failed one sheds nearly everything for some seconds, because the steps follow the delay.
+`TestConstantCPUShortageKeepsHalfOfWhatFits` is expected to fail.

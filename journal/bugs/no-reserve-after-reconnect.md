@@ -19,3 +19,4 @@
   The hold was kept, because that needs a failure within 7 s of a long absence, and the stalls needed none. It is [an open bug](held-source-after-failure.md).
 - **Runs.** Eight of eight passed on five cores, one behind nginx, with absences of 17 to 20 s and three to eight players. With 18 Shaka viewers on overloaded cores, all cases failed with and without the fix; with it, the six logs that were kept show dropped frames but no second empty buffer.
 - **Tests.** `TestViewerOfTheSourceHasAReserveAfterALongReconnect`, `TestResumeTimesAfterAReconnect`, `TestHeldSourceIsServedWithin8SecondsOfItsSave`, and the player case `long-reconnect`.
+- **Open** after an absence of under 7 s, by the third cause. `TestRenditionResumesWithAReserveAfterAShortAbsence` is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix.** `listen.rtmps` has a class and a share of its own. So has `listen.viewer`, whose surplus follows all other handshakes and workers' joins. On `listen.http`, a publisher still cannot be told from a viewer before its request.
 - **Cost.** A flood of handshakes on either listener gets another 5% of the cores before the higher renditions.
 - **Test.** `TestViewersDoNotUseTheHandshakeShareOfRTMPS`, `TestFloodOnTheViewersListenerDelaysNoOtherHandshakeOrJoin`.
+- **Open** on `listen.http`: `TestPublisherReconnectsThroughAFloodOfViewersHandshakes` is expected to fail.

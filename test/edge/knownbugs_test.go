@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,5 +40,30 @@ func TestEdgeLogsNoTokenAtACacheError(t *testing.T) {
 			return strings.Contains(criticalLines, "request: ")
 		})
 		require.NotContains(t, criticalLines, "secret", "a critical error quotes the token")
+	})
+}
+
+// The edge answers from the cached update of the version that the first such reload saw.
+func TestRepeatedBlockingReloadGetsNoOlderPlaylist(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the playlist is older", func(t *testing.T) {
+		var version atomic.Int64
+		getText := startEdge(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("_HLS_msn") {
+				w.Header().Set("ETag", fmt.Sprintf(`"%d"`, version.Load()))
+				w.WriteHeader(http.StatusNotModified)
+				return
+			}
+			_, _ = fmt.Fprintf(w, "%04d", version.Load())
+		})
+		reload := func(sequence int64) string {
+			return getText(fmt.Sprint("/hls/news/source/index.m3u8?_HLS_msn=", sequence))
+		}
+		for range 50 { // An attempt misses the bug if the cache's second ends within it.
+			sequence := version.Add(1)
+			reload(sequence)
+			newest := reload(version.Add(1))
+			require.GreaterOrEqual(t, reload(sequence), newest, "the playlist is older")
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 )
 
@@ -45,6 +46,30 @@ func TestForwardedSegmentIsNotSavedAfterAKeyRotation(t *testing.T) {
 			if strings.Contains(playlists[name], "offline") {
 				require.NotContains(t, fetchSourcePlaylist(c, name), "#EXTINF", "%s: saved over 2 s after the rotation", name)
 			}
+		}
+	})
+}
+
+func TestRotationBanAndDeletionDisconnectAStreamWithinHalfASecond(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		changes := []func(name string) error{
+			func(name string) error { _, err := c.Admin.RotateStreamKey(t.Context(), name); return err },
+			func(name string) error {
+				_, err := c.Admin.PutChannel(t.Context(), name, registry.ChannelUpdate{Disabled: new(true)})
+				return err
+			},
+			func(name string) error { return c.Admin.DeleteChannel(t.Context(), name) },
+		}
+		for index := range len(changes) * len(c.Servers) {
+			name := fmt.Sprint("channel", index)
+			upload := startStream(c, c.Servers[index%len(c.Servers)], name, createChannel(c, name), 2)
+			time.Sleep(5*time.Second + time.Duration(index)*60*time.Millisecond) // Each change has another phase.
+			require.NoError(t, changes[index/len(c.Servers)](name))
+			changedAt := time.Now()
+			require.Regexp(t, "^(401|410) ", <-upload.answer)
+			const maxTransferTime = 20 * time.Millisecond
+			require.Less(t, time.Since(changedAt), 500*time.Millisecond+maxTransferTime, name)
 		}
 	})
 }

@@ -1,13 +1,18 @@
 package virtual
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
@@ -130,6 +135,109 @@ func TestRenditionResumesAtItsDeadlineAfterALongAbsence(t *testing.T) {
 			savedAt := time.Now()
 			require.Contains(t, a.fetchOK("/hls/news/160p30/filled.m3u8?_HLS_msn=4"), "#EXT-X-DISCONTINUITY\n")
 			require.LessOrEqual(t, time.Since(savedAt), 7*time.Second, "the rendition resumes after %v", time.Since(savedAt))
+		})
+	})
+}
+
+// Both sites still reach the witness, and each accuses the other. See journal/heartbeats-and-failover.md.
+func TestPartitionBetweenTwoSitesStallsNoViewer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `viewers stall for [\d.]+ s`, func(t *testing.T) {
+		const maxRunCount = 25 // Two runs of three have a stall.
+		for runCount := 0; runCount < maxRunCount && !t.Failed(); runCount++ {
+			testInZones(t, "aabbw", 40*time.Millisecond, func(t *testing.T, c *Cluster) {
+				r := c.StartLoad(Load{Scenario: `
+duration: 30s
+load: 0.6
+channels: [{name: streams, count: 30, phase: aligned}]
+workers: [{name: runners, count: 30, slots: 4}]
+viewers: {count: 60, zipf: 0, link_mbps: [2, 30]}
+`})
+				for _, s := range c.Servers[:4] {
+					r.RecordFault(s.URL, PeerPartition.Name)
+				}
+				time.Sleep(time.Until(r.StartTime.Add(15600 * time.Millisecond))) // The next segments arrive before the verdicts.
+				cutLinks(c, c.Servers[:2], c.Servers[2:4])
+				stallSeconds := r.WaitForResult().StallSeconds
+				require.Zero(t, stallSeconds, "viewers stall for %.1f s", stallSeconds)
+			})
+		}
+	})
+}
+
+func TestResultsAreListedInTimeWhileAllDisksAreSaturated(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `\d+ results are listed late`, func(t *testing.T) {
+		repeatUntilFailure(t, func() {
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				r := c.StartLoad(Load{Duration: 32 * time.Second, ChannelCount: 6})
+				for _, s := range c.Servers {
+					s.SetSyncLatency(1300 * time.Millisecond)
+				}
+				lateCount := r.WaitForResult().ViolationCounts["result_delayed"]
+				require.Zero(t, lateCount, "%d results are listed late", lateCount)
+			})
+		})
+	})
+}
+
+// A viewer whose buffer has run empty resumes with one segment, and needs time to load the next one's fallback.
+// See journal/bugs/no-reserve-after-reconnect.md.
+func TestRenditionResumesWithAReserveAfterAShortAbsence(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the viewer's reserve is", func(t *testing.T) {
+		testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+			a.publishSegments("first", 4)
+			time.Sleep(10 * time.Second) // An absence of 6 s, and the next segment's duration.
+			a.tasks.Go(func() { a.publishSegments("reconnected", 2) })
+			time.Sleep(time.Second)
+			require.Contains(t, a.fetchOK("/hls/news/160p30/filled.m3u8?_HLS_msn=4"), "#EXT-X-DISCONTINUITY\n")
+			resumedAt := time.Now()
+			a.fetchOK("/hls/news/160p30/filled.m3u8?_HLS_msn=5")
+			reserve := media.TargetDuration - time.Since(resumedAt)
+			require.GreaterOrEqual(t, reserve, time.Second, "the viewer's reserve is %v", reserve)
+		})
+	})
+}
+
+// A stream that has connected in time gets 20 s for its first segment. See journal/weakened-promises.md.
+func TestBroadcastEndsAtItsReconnectWindowBesideASilentStream(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the broadcast has not ended", func(t *testing.T) {
+		testWithArchive(t, Options{}, func(t *testing.T, a *archiveCluster) {
+			a.publishSegments("first", 3)
+			time.Sleep(28 * time.Second)
+			startStream(a.Cluster, a.Servers[0], "news", a.streamKey, 0)
+			time.Sleep(10 * time.Second)
+			require.Contains(t, a.fetchOK("/hls/news/source/index.m3u8"), "#EXT-X-ENDLIST", "the broadcast has not ended")
+		})
+	})
+}
+
+// No copy of either change remains, as after a recovery from one old disk. See journal/private-playback.md.
+func TestRestoreAfterTheLossOfAllDisksKeepsLaterBansAndRevocations(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "(?s)the ban is lost.*the revocation is lost", func(t *testing.T) {
+		var backup []byte
+		var token admin.CreatedToken
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			createChannel(c, "news")
+			var err error
+			token, err = c.Admin.CreateToken(t.Context(), admin.TokenRequest{Role: "read", Channel: new("news")})
+			require.NoError(t, err)
+			backup = createBackup(c)
+			require.NoError(t, c.Admin.RevokeToken(t.Context(), token.ID))
+			_, err = c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{Disabled: new(true)})
+			require.NoError(t, err)
+		})
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			_, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
+			require.NoError(t, err)
+			status, _ := c.FetchURL(c.Servers[0].URL+"/hls/news/master.m3u8", time.Minute)
+			assert.Equal(t, http.StatusGone, status, "the ban is lost")
+			list, err := c.Admin.ListTokens(t.Context())
+			require.NoError(t, err)
+			assert.False(t, slices.ContainsFunc(list.Tokens, func(listed registry.Token) bool { return listed.ID == token.ID }), "the revocation is lost")
 		})
 	})
 }

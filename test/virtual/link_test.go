@@ -146,3 +146,15 @@ func TestServerThatOpensNoNewConnectionServesAllChannelsOrNone(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowServerLosesItsShardsWithinAboutHalfASecond(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		time.Sleep(5 * time.Second)
+		followers := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == c.FindLeader() })
+		c.Network.AddRules(nettest.Rule{From: followers[0].Host, Delay: 160 * time.Millisecond})
+		time.Sleep(800 * time.Millisecond)
+		_, metrics := c.FetchURL(followers[1].URL+"/metrics", time.Second)
+		require.Contains(t, metrics, fmt.Sprintf("\nsparecast_shards_owned %d\n", followers[1].Config.ShardCount/2))
+	})
+}

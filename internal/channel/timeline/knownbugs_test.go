@@ -123,3 +123,20 @@ func TestAlignedViewListsABacklogWithin8Seconds(t *testing.T) {
 		require.LessOrEqual(t, missingCount, int64(0), "aligned.m3u8 lacks %d entries 8 s after their save", missingCount)
 	})
 }
+
+// A takeover keeps the window's start for reloadGrace, and refuses no segment meanwhile. See journal/weakened-promises.md.
+func TestWindowKeepsItsMaximumLengthThroughATakeover(t *testing.T) {
+	knownbug.ExpectFailure(t, `the window has \d+ entries`, func(t *testing.T) {
+		const segmentDuration, takeoverIndex = 200 * time.Millisecond, 150
+		o := newOwner(t)
+		for index := range int64(2 * takeoverIndex) {
+			source := o.newShortSource(index)
+			source.Info.Duration = segmentDuration
+			o.save(source, 0)
+			if o.advance(segmentDuration); index == takeoverIndex {
+				o.EndOutage(o.now)
+			}
+			require.LessOrEqual(t, len(o.segments), maxWindowLength+1, "the window has %d entries", len(o.segments))
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/tls"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,5 +28,19 @@ func TestCorrectedClockRefusesAnExpiredPeerCertificate(t *testing.T) {
 			clockError = 0
 			require.Error(t, runHandshake(t, expired, own), "the expired certificate is accepted")
 		})
+	})
+}
+
+// The certificates of one init must not expire at once. See journal/weakened-promises.md.
+func TestServerCertificateHasItsWholeLifetime(t *testing.T) {
+	knownbug.ExpectFailure(t, `the certificate is valid for [\d.]+ days`, func(t *testing.T) {
+		authority, err := CreateAuthority("own")
+		require.NoError(t, err)
+		pair, err := IssueServer(authority, "a", []string{"localhost"})
+		require.NoError(t, err)
+		certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+		require.NoError(t, err)
+		lifetime := certificate.Leaf.NotAfter.Sub(certificate.Leaf.NotBefore)
+		require.Equal(t, serverLifetime, lifetime, "the certificate is valid for %.1f days", lifetime.Hours()/24)
 	})
 }

@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -70,5 +71,39 @@ func TestRenditionThatResumesInsideARunOfBFramesLeavesNoHole(t *testing.T) {
 		for _, expected := range source.Video {
 			require.True(t, slices.ContainsFunc(listed.Video, func(frame media.Sample) bool { return frame.PTS == expected.PTS }), "no part has PTS %d", expected.PTS)
 		}
+	})
+}
+
+// Its cap would leave no picture. See journal/weakened-promises.md.
+func TestRenditionOfAVeryLowBitrateSourceIsNoLargerThanIt(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the rendition is larger than its source", func(t *testing.T) {
+		source := runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=284x160:r=30 -t 4 -c:v libx264 -threads 1 -preset veryfast -g 120 -qp 51 -pix_fmt yuv420p -f mpegts -")
+		request := buildRequest(t, [][]byte{source}, 0)
+		output := media.NewDefaultLadder().FitUpToSource(request.Info.Format)[0]
+		request.Outputs = []media.Output{output.LimitBitrate(request.Info.Format, 8*request.Info.VideoSize/4)}
+		info, err := mpegts.Probe(encodeInSlices(t, request, 2, 4, 6)[0])
+		require.NoError(t, err)
+		require.LessOrEqual(t, info.VideoSize, request.Info.VideoSize, "the rendition is larger than its source")
+	})
+}
+
+// Each slice starts with an IDR picture and a new rate control. See journal/weakened-promises.md.
+func TestQualityChangesByUnderHalfADecibelAtASliceBoundary(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `the PSNR changes by [\d.]+ dB`, func(t *testing.T) {
+		const width, height, frameCount, comparedCount = 480, 270, 120, 10
+		const rawArguments = "-f mpegts -i - -vf extractplanes=y -f rawvideo -"
+		source := runFFmpeg(t, nil, "-f lavfi -i smptehdbars=s=480x540:r=30,scroll=vertical=0.004,crop=480:270 -t 4 -c:v libx264 -threads 1 -preset veryfast -g 60 -sc_threshold 0 -crf 12 -pix_fmt yuv420p -f mpegts -")
+		request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: width, Height: height, FrameDivisor: 1, Bitrate: 230_000})
+		expected, actual := runFFmpeg(t, source, rawArguments), runFFmpeg(t, encodeInSlices(t, request, media.SliceUnitCount/2)[0], rawArguments)
+		sumSquaredErrors := func(firstFrame int) (sum float64) {
+			for index := firstFrame * width * height; index < (firstFrame+comparedCount)*width*height; index++ {
+				sum += math.Pow(float64(actual[index])-float64(expected[index]), 2)
+			}
+			return sum
+		}
+		change := math.Abs(10 * math.Log10(sumSquaredErrors(frameCount/2)/sumSquaredErrors(frameCount/2-comparedCount)))
+		require.Less(t, change, 0.5, "the PSNR changes by %.2f dB", change)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // checkStalledStream requires the audio of a valid stream to be kept, and each frame of it to play with its picture.
@@ -274,4 +275,21 @@ func TestLatencyRiseAcrossTwoStallsMovesNoAudio(t *testing.T) {
 		}
 	}
 	checkStalledStream(t, frames, 0, "latency from 0.87 to 2.76 s")
+}
+
+// The segments of that time are published without it. See journal/timeline-model.md.
+func TestAudioThatReturnsFourSecondsLaterIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `\d+ frames are lost`, func(t *testing.T) {
+		frames := newStalledModel(30, 0, false, false)
+		for index, frame := range frames {
+			if frame.isAudio && frame.captureTime > faultTicks {
+				frames[index].sendTime += 4 * second
+			}
+		}
+		checked, _ := sendInRealTime(t, frames)
+		audio, video := checked.listModelFrames()
+		lostCount := len(frames) - len(audio) - len(video)
+		assert.Zero(t, lostCount, "%d frames are lost", lostCount)
+	})
 }

@@ -3,12 +3,14 @@ package shedding
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // cpuModel gives all servers of a testCluster a fluid queue for their cores. A full ladder needs 1 core.
@@ -96,4 +98,17 @@ func TestLadderReturnsWithin30SecondsWhileViewersKeepTheCoresBusy(t *testing.T) 
 		c.advance(25 * time.Second)
 		require.False(t, c.controller.line.IsActive())
 	}
+}
+
+// The cores carry 60% of the sheddable load. See journal/bugs/constant-cpu-shortage-flaps-ladder.md.
+func TestConstantCPUShortageKeepsHalfOfWhatFits(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `only [\d.]+ of the sheddable load is admitted`, func(t *testing.T) {
+		m := &cpuModel{testCluster: newTestCluster(t, 3, 100), cores: 0.8, assumedCores: 0.8}
+		m.run(time.Minute)
+		m.shares = m.shares[len(m.shares)-int(media.TargetDuration/ReportInterval):]
+		m.run(2 * time.Minute)
+		minShare := slices.Min(m.shares)
+		require.GreaterOrEqual(t, minShare, 0.3, "only %.2f of the sheddable load is admitted", minShare)
+	})
 }

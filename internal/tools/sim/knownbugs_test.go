@@ -3,7 +3,10 @@ package sim
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
 // The workers' links carry 83% of the sources, and their cores are mostly idle.
@@ -35,5 +38,24 @@ channels: [{name: live, count: 60, latency_mode: low}]
 workers: [{name: runners, count: 30, slots: 4}]
 events: [{at: 22s, action: slow, target: runners, fraction: 0.6, factor: 0.4, duration: 15s}]
 `, Options{}, "160p30", 22, 30)
+	})
+}
+
+// A worker's claim of slots is believed until its jobs are late. See journal/false-claims.md.
+func TestWorkersThatOverstateTheirSlotsMakeNoJobLate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "false claims have made jobs late", func(t *testing.T) {
+		plan, parameters := expandScenario(t, "steady", scenario.Options{Scale: 0.02}), NewDefaultParameters()
+		countMissed := func() (count int64) {
+			for _, row := range runPlan(t, plan, Options{Parameters: parameters}).Timeline {
+				for _, counts := range row.Renditions {
+					count += counts.Missed
+				}
+			}
+			return count
+		}
+		honestCount := countMissed()
+		require.NoError(t, parameters.SetValue("model.lying_share=0.5"))
+		require.LessOrEqual(t, countMissed(), honestCount, "false claims have made jobs late")
 	})
 }
