@@ -106,10 +106,11 @@ func (m *Manager) waitForPart(ctx context.Context, query PartQuery, lockShard fu
 
 // findPart returns the part, or a channel to wait on before trying again.
 func (c *channelState) findPart(query PartQuery) (timeline.Piece, <-chan struct{}, error) {
-	if c == nil || c.log.FindWindow(query.Window) == nil {
+	window := c.findListedWindow(query.Window)
+	if window == nil {
 		return timeline.Piece{}, nil, timeline.ErrPartNotFound
 	}
-	piece, err := c.log.FindWindow(query.Window).FindPart(query.Rendition, query.PartPosition)
+	piece, err := window.FindPart(query.Rendition, query.PartPosition)
 	if errors.Is(err, timeline.ErrPartPending) {
 		return piece, c.getChanged(query.Rendition), nil
 	}

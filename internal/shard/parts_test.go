@@ -2,7 +2,9 @@ package shard
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +76,51 @@ func TestOwnerAcceptsEarlierEpochsPartsOnlyAfterAHandover(t *testing.T) {
 		s := &shard{epoch: 5, recoveryRevision: 2, isHandedOver: isHandedOver}
 		require.Equal(t, expected, slices.DeleteFunc([]int64{0, 1, 2, 3, 4, 5, 6}, func(epoch int64) bool { return !s.acceptsPartsOfEpoch(epoch) }))
 	}
+}
+
+// See journal/bugs/ended-window-outlives-its-successor.md.
+func TestEndedWindowKeepsItsRenditionsAfterAShorterSuccessorHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feeds := make(chan job.Feed, 16)
+		c := startTestCluster(t, 1, func(job.Job) {}, func(o *Options) {
+			o.Dispatcher = feedRecorder{Dispatcher: o.Dispatcher, feeds: feeds}
+		})
+		first := c.newSource(1, 0)
+		first.Parts = slices.Repeat([]media.Part{{Duration: time.Second / 2, Size: 125}}, 8)
+		first.LatencyMode, first.Object.Size = channel.LatencyLow, 8*125
+		c.save(first)
+		owner, feed := c.getServer(c.findOwner()), <-feeds
+		result := job.PartResult{ID: job.ID{Channel: 1, Sequence: feed.Sequence}, Epoch: feed.Epoch, Object: c.newRef(1, 7), Sizes: slices.Repeat([]int{10}, 8)}
+		result.Object.Size = 8 * 10
+		_, err := owner.AcceptPartResults([]job.PartResult{result})
+		require.NoError(t, err)
+		require.NoError(t, owner.EndBroadcast(t.Context(), 1, first.Broadcast))
+		time.Sleep(5 * time.Second)
+		text, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, -1)
+		require.NoError(t, err)
+		var window timeline.WindowID
+		_, partName, _ := strings.Cut(text, `URI="`)
+		_, err = fmt.Sscanf(partName, "b%d-", &window)
+		require.NoError(t, err)
+
+		second := c.newSource(1, 0)
+		second.Broadcast = "second"
+		c.save(second)
+		require.NoError(t, owner.EndBroadcast(t.Context(), 1, second.Broadcast))
+		time.Sleep(20 * time.Second)
+		_, err = owner.readPlaylist(t.Context(), Query{Channel: 1}, -1)
+		require.ErrorIs(t, err, ErrOffline)
+		piece, err := owner.FindPart(t.Context(), PartQuery{Channel: 1, Window: window})
+		require.NoError(t, err)
+		require.Equal(t, result.Object.Key, piece.Object.Key, "the rendition's part")
+		text, err = owner.readPlaylist(t.Context(), Query{Channel: 1, Window: window}, -1)
+		require.NoError(t, err)
+		require.Contains(t, text, "#EXT-X-ENDLIST")
+
+		time.Sleep(10 * time.Second)
+		_, err = owner.FindPart(t.Context(), PartQuery{Channel: 1, Window: window})
+		require.ErrorIs(t, err, timeline.ErrPartNotFound)
+		_, err = owner.readPlaylist(t.Context(), Query{Channel: 1, Window: window}, -1)
+		require.ErrorIs(t, err, ErrOffline)
+	})
 }

@@ -217,10 +217,9 @@ func (m *Manager) waitForPlaylist(
 
 // readPlaylist returns the playlist, or a channel to wait on before trying again.
 func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Duration) ([]byte, <-chan struct{}, error) {
-	if c == nil || c.log.IsOffline() || c.log.HasObjectBelow(query.BanEndRevision) {
+	switch window := c.findListedWindow(query.Window); {
+	case c == nil || window == nil && c.log.IsOffline() || c.log.HasObjectBelow(query.BanEndRevision):
 		return nil, nil, ErrOffline
-	}
-	switch window := c.log.FindWindow(query.Window); {
 	case window == nil || window.HasObjectBelow(query.BanEndRevision):
 		return nil, nil, ErrWindowExpired
 	case window != c.log:

@@ -12,6 +12,15 @@ import (
 // ErrUnknownRendition is wrapped if the ladder of the requested window lacks a name.
 var ErrUnknownRendition = errors.New("is not in the ladder of this broadcast")
 
+// findListedWindow returns the window with an ID if it has segments, and otherwise nil. c may be nil.
+// An ended window with parts can outlast the newest one, so an offline channel may have one.
+func (c *channelState) findListedWindow(id timeline.WindowID) *timeline.Channel {
+	if c == nil || c.log.IsOffline() && c.log.FindWindow(id) == c.log {
+		return nil
+	}
+	return c.log.FindWindow(id)
+}
+
 // findRendition returns an index into the ladder of a window, timeline.SourceIndex or timeline.MultivariantIndex, for the fields
 // of a Query. If the window does not exist it returns timeline.SourceIndex, for which the caller gets the reason.
 func (m *Manager) findRendition(c *channelState, windowID timeline.WindowID, configuredIndex int, name string) (index int, isAudio bool, err error) {
@@ -20,10 +29,10 @@ func (m *Manager) findRendition(c *channelState, windowID timeline.WindowID, con
 	} else if name == "" {
 		name = m.options.Settings.Ladder.GetName(configuredIndex)
 	}
-	if c == nil || c.log.IsOffline() || c.log.FindWindow(windowID) == nil {
+	window := c.findListedWindow(windowID)
+	if window == nil {
 		return timeline.SourceIndex, false, nil
 	}
-	window := c.log.FindWindow(windowID)
 	if index = window.GetLadder().FindIndex(name); index >= 0 {
 		return index, false, nil
 	} else if name != window.GetAudioName() {
