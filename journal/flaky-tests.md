@@ -134,7 +134,13 @@ It then passed 64 of 64 runs by itself. It failed 1 of 211 runs in release 0.4.0
 ## The metadata store on four cores
 
 With `-parallel 32` on four cores, beside other load, two tests failed once each in five runs of `internal/cluster/etcd`. `TestClientConformsOverMutualTLS` had a list that took over 3 s, and in `TestGroupRestartsAlthoughASnapshotOutlastsTheLeaderlessTimeout` the member was stopped during its snapshot.
-A member whose reports are 2.5 s late makes the others restart, which would explain the second, but that run kept no log. Sixteen further runs of the package in the same way passed, as did 48 of that test at once. It now logs the reason for each restart.
+On two cores beside builds, the first failed in three of four runs, and the second in two of five.
+
+- The second showed [a real bug](bugs/installing-leader-restarts-the-group.md). The first guess, reports that are 2.5 s late, was wrong. The test ends before a restart's reason is logged, so a patched build logged it earlier.
+- The first is starvation. Its calls have no retry beyond their 3 s. In an instrumented failure, with 64 tests at once, a sleep of 50 ms took up to 1.9 s, while the term and the leader stayed the same and no member restarted.
+- `TestEvictionReplacesOnlyAnAbsentMember` dereferenced a nil report when a poll found no leader. It now polls again.
+- `TestLeaderLeavesTheVoteOfAMemberThatAnotherReaches` failed once, untraced.
+- With over 100 tests at once on two cores, most timed out. Those that then missed a value had all failed to commit it: `commitUntilApplied` does not end its test.
 
 ## Two edges on one port
 

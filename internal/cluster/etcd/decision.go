@@ -239,7 +239,8 @@ func (rs reports) canElectLeader() bool {
 // if the leader's report may only be outdated.
 func (rs reports) isExcluded(self *report) (isExcluded, isCertain bool) {
 	leader := rs.findLeader()
-	if leader == nil {
+	// Raft knows a snapshot's members at once, so a member can lead before its report lists them, or itself.
+	if leader == nil || leader.IsInstalling || !leader.Configuration[leader.ID] {
 		return false, false
 	}
 	_, isPresent := leader.Configuration[self.ID]

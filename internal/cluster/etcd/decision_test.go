@@ -60,6 +60,17 @@ func TestInvitationIsValidForOneStop(t *testing.T) {
 	require.Zero(t, all.findInvitation(&report{Name: "b", StopID: 2}))
 }
 
+func TestOnlyALeaderWithACurrentConfigurationExcludesAMember(t *testing.T) {
+	isExcludedBy := func(leader report) bool {
+		leader.ID, leader.LeaderID = 1, 1
+		isExcluded, _ := reports{"a": &leader}.isExcluded(&report{ID: 2})
+		return isExcluded
+	}
+	require.True(t, isExcludedBy(report{Configuration: configuration{1: true}}))
+	require.False(t, isExcludedBy(report{Configuration: configuration{1: true}, IsInstalling: true}))
+	require.False(t, isExcludedBy(report{}), "the configuration was sampled before the snapshot's")
+}
+
 func TestCanElectLeader(t *testing.T) {
 	voters := configuration{1: true, 2: true, 3: false}
 	running := func(id memberID) *report { return &report{State: StateRunning, ID: id, Configuration: voters} }

@@ -74,9 +74,10 @@ func TestEvictionReplacesOnlyAnAbsentMember(t *testing.T) {
 	findID := func() (id memberID) {
 		testenv.WaitUntil(t, testTimeout, "the stopped member has no vote", func() bool {
 			leader := servers[0].poller.fetchReports(t.Context(), reportTimeout).findLeader()
-			if leader != nil {
-				id = leader.Configuration.findID(name)
+			if leader == nil {
+				return false
 			}
+			id = leader.Configuration.findID(name)
 			return id != 0 && !leader.Configuration[id]
 		})
 		return id

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -201,5 +202,40 @@ func TestGroupRestartsAlthoughASnapshotOutlastsTheLeaderlessTimeout(t *testing.T
 	})
 	testenv.WaitUntil(t, testTimeout, "a member gets a snapshot", hasStarted.Load)
 	require.NoError(t, <-interruptions)
+	requireValueOnEachMember(t, servers)
+}
+
+// Raft knows the snapshot's members at once, so a member can win an election while its report still lists none.
+func TestMemberThatLeadsWhileItInstallsASnapshotExcludesNoOther(t *testing.T) {
+	t.Parallel()
+	specs, servers, _ := startServersWithValue(t)
+	for _, server := range servers {
+		server.stop()
+	}
+	var installing atomic.Pointer[instance]
+	blocked, unblock := context.WithCancel(t.Context())
+	defer unblock()
+	servers = startServers(t, specs, func(o *Options) {
+		o.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("server", o.Name)
+		o.beforeInstall = func(i *instance) {
+			if installing.CompareAndSwap(nil, i) {
+				context.AfterFunc(blocked, i.server.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO()).End)
+			}
+		}
+	})
+	testenv.WaitUntil(t, testTimeout, "a member gets a snapshot", func() bool { return installing.Load() != nil })
+	testenv.WaitUntil(t, testTimeout, "that member leads", func() bool {
+		for _, server := range servers {
+			if i := server.supervisor.instance.Load(); i != nil && i != installing.Load() && i.isLeader() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				_ = i.server.MoveLeader(ctx, uint64(i.id), uint64(installing.Load().id)) // The next attempt repeats it.
+				cancel()
+			}
+		}
+		return installing.Load().isLeader()
+	})
+	monotonic.Sleep(installing.Load().ctx, 2*excludedTimeout) // It also stops if the other voter does.
+	require.NoError(t, context.Cause(installing.Load().ctx))
+	unblock()
 	requireValueOnEachMember(t, servers)
 }
