@@ -81,7 +81,7 @@ No test was removed, and no assertion is weaker. The existing scenarios, the che
 | `TestBrokenStreamIsRetriedSoonAndAFailedOwnerRarely` uses running managers instead of a stub view. `echoRemotely` has a manager. | As strict: the four attempt times are still exact. |
 | `test/faults` and `test/overload` share `test/loadrun`. | As strict: the scenarios, payload scales, durations and assertions are the same. A server's exit still fails the load in `test/overload`. A failure there prints 20 kB of each log instead of 5 kB. |
 | The ingest harness passes each connection to its handler, as the server does. | As strict, and closer to the product. |
-| `testenv.RunProgram` replaces three helpers. | As strict in CI. Elsewhere a missing `tar`, `cp` or `go` now skips the test instead of failing it. |
+| `testenv.RunProgram` replaces three functions. | As strict in CI. Elsewhere a missing `tar`, `cp` or `go` now skips the test instead of failing it. |
 | The simulator's workers report the jobs that they hold. | It follows the dispatcher. No limit of the simulator's tests changed. |
 | The audit has the rule `restart-gap`. | Stricter. Its self-check has histories on both sides of the rule. |
 | `TestCallIsAnsweredAsSoonAsTheShardIsLoaded` is new. | It had one shard, and so missed that a request waited for every shard of a claim; see [the third check](independent-check.md#the-third-check). |
@@ -451,7 +451,7 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | `TestNarrowLinkCarriesEachFileOnce` | **Weaker, repaired.** It allowed 4.5 repeated files, and allows 2 again. |
 | `TestFirstAudioTrackHasTheMostFrames` | **Deleted, restored** as `TestFirstAudioTrackHasTheLongestSoundThatCannotBeConverted`. |
 | `TestFailedRequestLeavesNoTokenInTheErrorLog` | **Weaker, repaired.** Its checks now succeed. `TestFailedCheckLeavesNoTokenInTheLogs` covers a failed one, and fails with nginx's log level `error`. |
-| `TestBalancerDisconnectsAStreamWhoseServerReadsNothing` | **Weaker, repaired.** Its new helper let a failure to set the deadline pass as a disconnection. |
+| `TestBalancerDisconnectsAStreamWhoseServerReadsNothing` | **Weaker, repaired.** Its new function let a failure to set the deadline pass as a disconnection. |
 | `TestBackupKeepsEveryFieldThatARestoreNeeds` | **Slightly weaker.** Counts and lookups replace the whole list, and the expected `Order` comes from the code under test. `TestRestoreSendsManyRecordingsInBatches` checks the order. |
 | `TestEachAudioConfigurationGetsATrack` | **Slightly weaker,** for a new contract. Its replacements check bytes and decoded sync, but allow added silence. |
 | `test/integration/archive_test.go` | As strict for today's releases. It ignores three fields that their backups lack, and would ignore them in a later release's too. |
@@ -459,7 +459,7 @@ One of them also read the others' repairs of `TestEachRecordedSegmentIsInOneReco
 | `TestCorruptCopyIsNeverServedAndIsReplaced`, `conditional_test.go`, `dashboard.test.js`, the expected failures of etcd and of `private_test.go` | Stricter. Those failures became tests with real members, and of three cases. |
 | `operations.test.js` | As strict. It waits for any worker instead of the second, and a new case counts all eleven. |
 | `TestReadDuringARemovalLeavesNoFile`, `TestQuotaLeavesRoomForAnIndex`, `TestStalledDownloadBlocksNoOther`, the bucket's contract, `alerts_test.yaml`, `edge_test.go`, `balancer_test.go`, `openapi_test.go`, `silence_test.go`, `playbacktoken_test.go` | As strict |
-| `TestRecordingContinuesUnderAnotherIDAfterARecovery` (`simulateRecovery`), `TestUnmountedArchiveTakesNoFileAndDeniesNone`, `session_test.go`, `renditions_test.go`, `publishers_test.go`, `usage_test.go`, `problems_test.go`, `sandbox_test.go`, `upgrade_test.go`, the dashboard's `history_test.go`, the thumbnails' `store_test.go`, FFmpeg's `parts_test.go`, dispatch's `stream_test.go`, and `cluster.go` and `archive_test.go` of `test/virtual` | As strict: only setup, helpers or layout changed. |
+| `TestRecordingContinuesUnderAnotherIDAfterARecovery` (`simulateRecovery`), `TestUnmountedArchiveTakesNoFileAndDeniesNone`, `session_test.go`, `renditions_test.go`, `publishers_test.go`, `usage_test.go`, `problems_test.go`, `sandbox_test.go`, `upgrade_test.go`, the dashboard's `history_test.go`, the thumbnails' `store_test.go`, FFmpeg's `parts_test.go`, dispatch's `stream_test.go`, and `cluster.go` and `archive_test.go` of `test/virtual` | As strict: only setup, functions or layout changed. |
 
 ## Hedges that begin with a query
 
