@@ -136,6 +136,9 @@ func (m *Manager) readShard(ctx context.Context, index int, epoch int64, head kv
 	if err = cmp.Or(err, log.err); err == nil {
 		err = s.replayLog(log.entries, &m.options.Settings)
 	}
+	if err == nil {
+		err = m.forgetExpiredWindows(ctx, s, log.entries)
+	}
 	if err != nil {
 		// A successor may have committed since the claim, which is no damage.
 		if owner, _, ownerErr := m.options.Store.Get(ctx, formatKey(ownerPrefix, index)); ownerErr == nil && owner.Revision != epoch {

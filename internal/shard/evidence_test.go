@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,46 @@ func TestBanThatAnEarlierOwnerAppliedKeepsItsEvidenceAndItsWindows(t *testing.T)
 			})
 		})
 	}
+}
+
+// The new release keeps segments for longer, so at first it knows of none that has expired.
+func TestRestartFromVersion4BansOnlyTheWindowsOfTheRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retention = 2 * time.Minute
+		c := startTestCluster(t, 1, nil, func(options *Options) {
+			options.Settings.Format = new(wire.Format)
+			options.Settings.Format.Raise(recording.MinVersion)
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for _, server := range c.servers {
+			go server.PublishFloors(ctx, func() time.Duration { return retention }, func([]int64) {})
+		}
+		var windows []timeline.WindowID
+		for _, broadcast := range []string{"expired", "recent"} {
+			source := c.newSource(1, 0)
+			source.Broadcast = broadcast
+			c.save(source)
+			reply, err := c.getServer(c.findOwner()).ReadRecordings(t.Context(), recording.Query{Channel: 1, NeedsRecents: true})
+			require.NoError(t, err)
+			windows = append(windows, reply.Recents[len(reply.Recents)-1].Window)
+			time.Sleep(retention - 20*time.Second)
+		}
+		cancel()
+		for _, server := range c.servers {
+			server.stop()
+		}
+		c.mutex.Lock()
+		c.settings[1] = channel.Channel{ID: 1, Disabled: true}
+		c.mutex.Unlock()
+		for index := range c.servers {
+			c.startServer(index)
+		}
+		time.Sleep(10 * time.Second)
+		reply, err := c.getServer(c.findOwner()).ReadRecordings(t.Context(), recording.Query{Channel: 1, NeedsBans: true})
+		require.NoError(t, err)
+		require.Equal(t, []recording.WindowRange{{First: windows[1], End: windows[1] + 1}}, reply.Bans)
+	})
 }
 
 // Below format version 5 the log does not say which windows have left the history.

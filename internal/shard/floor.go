@@ -85,7 +85,7 @@ func (m *Manager) getRevisionAt(age time.Duration) int64 {
 	return max(m.options.Membership.GetRevisionAt(age), m.history.findCheckpoint(m.options.Now()-age).revision)
 }
 
-// loadHistory fails only if the store does.
+// loadHistory changes only an empty history, and fails only if the store does.
 func (m *Manager) loadHistory(ctx context.Context) error {
 	entry, _, err := m.options.Store.Get(ctx, historyKey)
 	if err != nil || entry.Revision == 0 {
@@ -98,7 +98,9 @@ func (m *Manager) loadHistory(ctx context.Context) error {
 	}
 	m.history.mutex.Lock()
 	defer m.history.mutex.Unlock()
-	m.history.checkpoints = stored.checkpoints
+	if len(m.history.checkpoints) == 0 {
+		m.history.checkpoints = stored.checkpoints
+	}
 	return nil
 }
 

@@ -37,6 +37,16 @@ func (h *history) findCheckpoint(instant time.Duration) checkpoint {
 	return checkpoint{}
 }
 
+// findOldestCheckpoint returns the zero checkpoint for an empty history.
+func (h *history) findOldestCheckpoint() (oldest checkpoint, exists bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.checkpoints) == 0 {
+		return checkpoint{}, false
+	}
+	return h.checkpoints[0], true
+}
+
 // addCheckpoint also thins out the checkpoints that are older than timeline.RemovalGrace.
 func (h *history) addCheckpoint(newest checkpoint, retention time.Duration) {
 	h.mutex.Lock()

@@ -72,6 +72,36 @@ func (m *Manager) ListArchiveWork(ctx context.Context, retention time.Duration, 
 	return works
 }
 
+// forgetExpiredWindows follows the replay of entries. Those below HistoryVersion do not say which windows have left the
+// history, so an old ban would be pending again for all of them. The oldest checkpoint is as old as the retention that its
+// writer had. The store's floors cannot decide, since they are 0 until the checkpoints cover this process's longer one.
+func (m *Manager) forgetExpiredWindows(ctx context.Context, s *shard, entries []kv.Entry) error {
+	var lastRevision int64
+	for _, entry := range entries {
+		if entry.Value[0] < recording.HistoryVersion {
+			lastRevision = entry.Revision
+		}
+	}
+	if lastRevision == 0 {
+		return nil
+	}
+	oldest, exists := m.history.findOldestCheckpoint()
+	if !exists {
+		if err := m.loadHistory(ctx); err != nil {
+			return err
+		}
+		oldest, _ = m.history.findOldestCheckpoint()
+	}
+	if m.options.Now()-oldest.at < timeline.RemovalGrace { // The history has only just begun.
+		return nil
+	}
+	cutoffs := recording.Cutoffs{WindowRevision: min(oldest.revision, lastRevision), IsExpired: func(int64) bool { return false }}
+	for _, state := range s.channels {
+		state.recordings.ForgetSegments(state.log, cutoffs) // Each successor repeats this, so the change needs no commit.
+	}
+	return nil
+}
+
 // deriveEvidenceID returns the ID that evidence has below HistoryVersion, so a successor completes the same item.
 func deriveEvidenceID(id channel.ID, window timeline.WindowID) recording.ID {
 	return recording.ID(max(1, object.ComputeChecksum(fmt.Appendf(nil, "evidence %s %d", id, window))))
