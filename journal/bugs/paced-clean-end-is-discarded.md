@@ -15,5 +15,6 @@
 - **No buffer covers every wait.** A predecessor that sends faster than real time may do so for hours, and a stored object can be committed for only 30 s. The queue of segments holds 64 MiB, which is 88 s at 6 Mbit/s.
 - **Fix.** The connection takes every packet from gosrt at once. At 42,000 unread ones, which is what the two earlier queues held, it also takes those that wait for their latency, and disconnects the caller.
   All of them are saved in the stream's turn, and the channel's status has the reason. A caller that has ended cleanly is exempt, since nothing more arrives.
+- **On real processes,** FFmpeg sent 85 s at 18 Mbit/s behind a file of 400 s, once for each build. Before, it exited with 0, and 12 of 22 segments were saved. Now it exits with 1 after 61 s, and those 16 segments are saved.
 - **Cost.** A publisher that waits for over 160 s at 6 Mbit/s has to reconnect, and loses what it captures meanwhile.
 - **Tests.** `TestSRTStreamIsReadWhileItWaitsBehindAPacedFile`, `TestCallerIsDisconnectedBeforeUnreadPacketsAreLost` and `TestCleanEndKeepsMoreUnreadPacketsThanTheLimit`.
