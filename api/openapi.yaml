@@ -408,7 +408,7 @@ paths:
       parameters:
         - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body, unless that attempt is on a failed or slow server.", schema: {type: boolean}}
         - {name: Sparecast-Start-Revision, in: header, description: "For index 0: the header of `getTimeline`. The segment replaces no broadcast that started after that answer.", schema: {type: integer}}
-        - {name: takeover, in: query, description: "For index 0: replace a live broadcast. It lapses when its client has left, or 2 s later without `Sparecast-Start-Revision`.", schema: {type: boolean}}
+        - {name: takeover, in: query, description: "For index 0: replace a live broadcast. It lapses when its client has left, or 2 s later if it has neither `Sparecast-Start-Revision` nor `Content-Length`.", schema: {type: boolean}}
         - {name: needs_preroll, in: query, description: "The segment cannot be decoded without the previous one, so it must not start new playlists.", schema: {type: boolean}}
         - {name: must_continue, in: query, description: "The segment must start within 0.5 s of the channel's `end_ticks`, if it has any. A takeover first disconnects the live publisher, whose last frames change that value, so retry after 412.", schema: {type: boolean}}
         - {name: preroll_duration, in: query, description: "For MPEG-TS: seconds of earlier segments that decoding needs. Without it, an intra refresh that spans segments does not count as a keyframe.", schema: {type: number}}

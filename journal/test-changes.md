@@ -644,3 +644,7 @@ A selection now has its channel's rank in both latency modes, so two comparisons
 ## A lost audio frame in a numbered segment
 
 The expected failure `TestNumberedSegmentGetsSilenceForALostAudioFrame` required `ErrIrregular` from `InspectUpload`. The fix is a separate step, since servers of release 0.4.0 must agree on the other repairs. The test now uploads the segment and counts the stored frames, and `TestOnlyLostAudioFramesGetSilence` has its former input.
+
+## A takeover that does not wait
+
+`TestTakeoverOverHTTPNeedNotWaitForTheAnswer` sends its bodies in chunks, as FFmpeg does. With `Content-Length`, an index 0 now [needs its client](bugs/abandoned-takeover-evicts.md#without-a-start-revision). No second reader has seen this.

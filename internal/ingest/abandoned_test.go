@@ -19,7 +19,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-func TestTakeoverLapsesWhenItsClientLeavesBehindAnUnreadBody(t *testing.T) {
+// requireLapseAtClose takes a request from its last header on.
+func requireLapseAtClose(t *testing.T, startRevision int64, request string) {
 	requests, done := make(chan *http.Request), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { requests <- r; <-done }))
 	server.Config.ConnContext = socket.AddConnToContext
@@ -28,18 +29,26 @@ func TestTakeoverLapsesWhenItsClientLeavesBehindAnUnreadBody(t *testing.T) {
 	defer close(done)
 	conn, err := net.Dial("tcp", server.Listener.Addr().String())
 	require.NoError(t, err)
-	_, err = io.WriteString(conn, "PUT / HTTP/1.1\r\nHost: server\r\nContent-Length: 4\r\n\r\nbody")
+	_, err = io.WriteString(conn, "PUT / HTTP/1.1\r\nHost: server\r\n"+request)
 	require.NoError(t, err)
 	r := <-requests
 	mayTakeOver := func() bool {
-		u := upload{source: timeline.Source{IsTakeover: true}, startRevision: 1, hadRecentData: true}
+		u := upload{source: timeline.Source{IsTakeover: true}, startRevision: startRevision, hadRecentData: true}
 		u.completeStart(r)
 		return u.source.IsTakeover
 	}
 	require.True(t, mayTakeOver())
 	require.NoError(t, conn.Close())
 	testenv.WaitUntil(t, 30*time.Second, "the close is seen", func() bool { return !isClientConnected(r) })
-	require.False(t, mayTakeOver())
+	require.False(t, mayTakeOver(), "the abandoned request takes over")
+}
+
+const sizedRequest, chunkedRequest = "Content-Length: 4\r\n\r\nbody", "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n"
+
+func TestTakeoverLapsesWhenItsClientLeavesBehindAnUnreadBody(t *testing.T) {
+	requireLapseAtClose(t, 1, sizedRequest)
+	requireLapseAtClose(t, 1, chunkedRequest)
+	requireLapseAtClose(t, 0, sizedRequest)
 }
 
 type videoCounter struct{ count int }

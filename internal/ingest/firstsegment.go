@@ -43,8 +43,8 @@ func (s *Service) checkTurn(r *http.Request, id channel.ID, u *upload) (timeline
 func (u *upload) completeStart(r *http.Request) {
 	source := &u.source
 	// Without a sign of its client, the request may be an abandoned one. Recent data also arrives when a partition ends, so it
-	// counts only for a client like FFmpeg, which reads neither the timeline nor the answer.
-	source.IsTakeover = source.IsTakeover && (isClientConnected(r) || u.startRevision == 0 && u.hadRecentData && hasRecentData(r))
+	// counts only for a client like FFmpeg, which reads neither the timeline nor the answer, and announces no length.
+	source.IsTakeover = source.IsTakeover && (isClientConnected(r) || u.startRevision == 0 && r.ContentLength < 0 && u.hadRecentData && hasRecentData(r))
 	if u.startRevision != 0 {
 		source.Epoch = u.startRevision
 	} else if source.Epoch <= source.Object.Revision {

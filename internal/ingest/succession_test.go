@@ -189,7 +189,7 @@ func TestNumberedTakeoverThatIsRefusedMakesNoStreamYield(t *testing.T) {
 	require.Contains(t, state.disconnects, cleanEnd)
 }
 
-// FFmpeg closes the connection after its last byte.
+// FFmpeg sends chunks, and closes the connection after its last byte.
 func TestTakeoverOverHTTPNeedNotWaitForTheAnswer(t *testing.T) {
 	t.Parallel()
 	for _, target := range []string{"POST /v1/ingest/arena", "PUT /v1/ingest/arena/second/0"} {
@@ -198,7 +198,7 @@ func TestTakeoverOverHTTPNeedNotWaitForTheAnswer(t *testing.T) {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(server.httpURL, "http://"))
 		require.NoError(t, err)
 		body, startTime := mpegtstest.NewSegment(t, 1, 10), time.Now()
-		_, err = fmt.Fprintf(conn, "%s?takeover=true HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", target, streamKey, len(body), body)
+		_, err = fmt.Fprintf(conn, "%s?takeover=true HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", target, streamKey, len(body), body)
 		require.NoError(t, err)
 		conn.Close()
 		server.waitForState(t, "the takeover is saved", func(state backendState) bool { return len(state.saved) == 2 })

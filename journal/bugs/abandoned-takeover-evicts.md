@@ -15,3 +15,11 @@ Takeovers with a start revision now have a backend with `abortonclose`. The test
 HAProxy 2.6 still missed the close of an HTTP/1.1 client whose whole request arrived in its first read, of up to 40 KB, which precedes the choice of a backend.
 So the frontend has the option too, through its defaults. It aborts no other upload: `TestBalancerCompletesAnUploadWhoseClientHasClosed`.
 The start revision's age could not decide, because a live input may take any time to give its first segment.
+
+## Without a start revision
+
+An independent test of clients, by a model, repeated that with the manual's `curl` request, which has no start revision. It evicted the publisher in 4 of 4 cases behind HAProxy, and in 6 of 6 directly, because its data was recent when the link returned.
+Recent data now confirms only an index 0 without `Content-Length`, as FFmpeg sends it, and HAProxy passes on the close of the others. The cost is that such a client must wait for its answer.
+
+**Open.** A chunked index 0, or a posted file, that a stalled link delivers with its close still takes over. FFmpeg's valid takeover has the same bytes at the same instants, so no server can tell them apart.
+`TestTakeoverOverHTTPNeedNotWaitForTheAnswer` requires that outcome for FFmpeg.

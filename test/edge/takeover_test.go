@@ -52,13 +52,14 @@ func TestBalancerPassesOnTheCloseOfAnAbandonedTakeover(t *testing.T) {
 			isClosed <- false
 		}
 	}, func(t *testing.T, dial func() net.Conn, body []byte) {
-		connection := dial()
-		_, err := fmt.Fprintf(connection, "PUT /v1/ingest/news/next/0?takeover=true HTTP/1.1\r\nHost: test\r\n%s: 7\r\nContent-Length: %d\r\n\r\n%s",
-			httpapi.StartRevisionHeader, len(body), body)
-		require.NoError(t, err)
-		<-isReceived
-		require.NoError(t, connection.Close())
-		require.True(t, <-isClosed)
+		for _, header := range []string{httpapi.StartRevisionHeader + ": 7\r\n", ""} {
+			connection := dial()
+			_, err := fmt.Fprintf(connection, "PUT /v1/ingest/news/next/0?takeover=true HTTP/1.1\r\nHost: test\r\n%sContent-Length: %d\r\n\r\n%s", header, len(body), body)
+			require.NoError(t, err)
+			<-isReceived
+			require.NoError(t, connection.Close())
+			require.True(t, <-isClosed, header)
+		}
 	})
 }
 

@@ -179,7 +179,12 @@ func TestStandbyThatEndsIsToldThatNothingWasSaved(t *testing.T) {
 
 func TestTakeoverThatWasAbandonedAtAPausedServerEvictsNobody(t *testing.T) {
 	t.Parallel()
-	for name, path := range map[string]string{"stream": "POST /v1/ingest/news?takeover=true", "numbered segment": "PUT /v1/ingest/news/old/0?takeover=true"} {
+	const sized, chunked = "Content-Length: %d\r\n\r\n%s", "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"
+	for name, test := range map[string]struct{ path, bodyFormat string }{
+		"stream":                   {"POST /v1/ingest/news?takeover=true", sized},
+		"numbered segment":         {"PUT /v1/ingest/news/old/0?takeover=true", sized},
+		"chunked numbered segment": {"PUT /v1/ingest/news/old/0?takeover=true", chunked},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			Test(t, Options{}, func(t *testing.T, c *Cluster) {
@@ -188,7 +193,7 @@ func TestTakeoverThatWasAbandonedAtAPausedServerEvictsNobody(t *testing.T) {
 				require.NoError(t, err)
 				resume := Pause.Inject(c, c.Servers[0])
 				body := mpegtstest.NewSegment(t, 0, 10)
-				_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", path, streamKey, len(body), body)
+				_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n"+test.bodyFormat, test.path, streamKey, len(body), body)
 				require.NoError(t, err)
 				time.Sleep(3 * time.Second)
 				conn.Close()
