@@ -167,7 +167,7 @@ func (b *backend) DescribeChannel(context.Context, channel.ID) (timeline.Descrip
 	}
 	return timeline.Description{
 		EarlierFormats: formats, StartTicks: startTicks,
-		Live: true, Broadcast: saved[len(saved)-1].Broadcast,
+		Live: true, Broadcast: saved[len(saved)-1].Broadcast, PTSDelay: saved[len(saved)-1].PTSDelay,
 		Segments: make([]timeline.SegmentDescription, len(saved)), Format: last.Format, EndTicks: last.StartTicks + media.ConvertToTicks(last.Duration),
 	}, nil
 }

@@ -91,6 +91,6 @@ func (s *Service) acceptInspection(u *upload, size int, inspection mpegts.Inspec
 		return fmt.Errorf("segment %d starts the broadcast or follows a discontinuity, so it must start with a keyframe", u.source.Index)
 	}
 	inspection.Info.EndsInGOP = u.source.Info.EndsInGOP
-	u.source.Info, u.keyframes = inspection.Info, inspection.Keyframes
+	u.source.Info, u.source.PTSDelay, u.keyframes = inspection.Info, inspection.PTSDelay, inspection.Keyframes
 	return s.checkLimits(size, inspection.Info, u.maxBitrate)
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,9 @@ func (u *upload) inspectParts(data []byte, info media.SegmentInfo) (media.Segmen
 			if err != nil {
 				return info, fmt.Errorf("part %d: %w", index, err)
 			}
-			next = inspection.Info
+			if next = inspection.Info; index == 0 {
+				u.source.PTSDelay = inspection.PTSDelay
+			}
 		}
 		if err := checkPart(index, info, next); err != nil {
 			return info, err
@@ -267,6 +270,7 @@ func (s *Service) saveChunk(ctx context.Context, p publisher, u *upload, body io
 	}
 	source.Object, source.Parts = open.chain.GetRef(), slices.Concat(open.source.Parts, source.Parts)
 	source.Discontinuity, source.BaseChecksum = open.source.Discontinuity, open.source.Object.Checksum
+	source.PTSDelay = cmp.Or(open.source.PTSDelay, source.PTSDelay)
 	if receipt, err = s.appendSource(ctx, p, *source); err == nil && source.IsOpen && receipt.IsDuplicate {
 		err = s.verifyDuplicate(ctx, id, u, data)
 	}

@@ -148,7 +148,7 @@ func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receip
 				return err
 			}
 		}
-		source.Info, source.MustContinue = segment.Info, source.Index == 0 && shiftCount < maxShiftCount
+		source.Info, source.PTSDelay, source.MustContinue = segment.Info, segment.PTSDelay, source.Index == 0 && shiftCount < maxShiftCount
 		source.Info.StartTicks = (segment.Info.StartTicks + s.shiftTicks - segment.shiftTicks) & media.TimestampMask // An open segment is not shifted in place.
 		receipt, refusal = s.service.appendSource(ctx, s.publisher, source)
 		if errors.Is(refusal, timeline.ErrChannelBusy) {

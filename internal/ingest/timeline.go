@@ -36,7 +36,7 @@ func getPrevious(description timeline.Description) (previous segmenter.Previous,
 	}
 	return segmenter.Previous{
 		EndTicks: description.EndTicks, Audio: aac.FindAudioConfig(description.Format), IsVideoOnly: description.Live && description.Format.AudioCodec == "",
-		HasParts: description.NeedsParts,
+		HasParts: description.NeedsParts, PTSDelay: description.PTSDelay,
 	}, true
 }
 
@@ -152,6 +152,7 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 	w.Header().Set(httpapi.StartRevisionHeader, strconv.FormatInt(max(revision, description.NewestEpoch), 10))
 	var timeline struct {
 		EndTicks     *int64 `json:"end_ticks,omitempty"`
+		PTSDelay     int64  `json:"pts_delay,omitempty"`
 		IsVideoOnly  bool   `json:"video_only,omitempty"`
 		SampleRate   int    `json:"sample_rate,omitempty"`
 		ChannelCount int    `json:"channel_count,omitempty"`
@@ -161,6 +162,7 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 	timeline.AcceptsParts = description.NeedsParts || description.CanNameParts && s.getLatencyMode(p.channel) == channel.LatencyLow
 	if previous, exists := getPrevious(description); exists {
 		timeline.EndTicks, timeline.IsVideoOnly, timeline.HasParts = &previous.EndTicks, previous.IsVideoOnly, previous.HasParts
+		timeline.PTSDelay = previous.PTSDelay
 		var format media.Format
 		previous.Audio.Describe(&format)
 		timeline.SampleRate, timeline.ChannelCount = format.SampleRate, format.ChannelCount

@@ -77,6 +77,7 @@ type request struct {
 // timelineFields is the answer to a GET.
 type timelineFields struct {
 	EndTicks     *int64 `json:"end_ticks"`
+	PTSDelay     int64  `json:"pts_delay"`
 	IsVideoOnly  bool   `json:"video_only"`
 	SampleRate   int    `json:"sample_rate"`
 	ChannelCount int    `json:"channel_count"`

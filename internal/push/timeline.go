@@ -34,7 +34,7 @@ func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previ
 	if p.acceptsParts.Store(fields.AcceptsParts); fields.EndTicks == nil {
 		return previous, false
 	}
-	previous = segmenter.Previous{EndTicks: *fields.EndTicks, IsVideoOnly: fields.IsVideoOnly, HasParts: fields.HasParts}
+	previous = segmenter.Previous{EndTicks: *fields.EndTicks, PTSDelay: fields.PTSDelay, IsVideoOnly: fields.IsVideoOnly, HasParts: fields.HasParts}
 	if fields.SampleRate > 0 {
 		previous.Audio = aac.FindAudioConfig(media.Format{AudioCodec: aac.DefaultAudioCodec, SampleRate: fields.SampleRate, ChannelCount: fields.ChannelCount})
 	}

@@ -23,5 +23,14 @@
 - **Numbered segments** get the same silence from format version 5 (`mpegts.FillLostAudioFrames`). A gap that later timestamps take back is jitter, and the segment stays unchanged.
   A retry must not get 409 while the version rises, so a server computes both forms, and the owner accepts the checksum of either. That costs one more copy of such a segment, which also loses its unread tracks, as in any repair.
 - **Open.** A frame that is lost exactly between two numbered segments, or in parts that `push` did not cut, gets no silence. Parts are listed before their segment is complete.
-  A successor with fewer B-frames than its predecessor can still start too early, since the log does not say where the audio ends.
+  A standby whose B-frames differ from its predecessor's still makes a step, since its segments are cut before its turn and only shifted.
 - **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestLostAudioFramesLeaveNoStep`, `TestNumberedSegmentGetsSilenceForALostAudioFrame`, `TestOnlyLostAudioFramesGetSilence`, `TestRetryInAnotherFormatVersionIsADuplicate`, and the player case above.
+
+## Another number of B-frames
+
+- **Found by** an independent test of publishers, by a model. Shaka froze for 2 to 4 s at 8 of 8 takeovers between x264's default B-frames and none.
+- **Cause.** A successor continued only the DTS. Its pictures and audio followed those by its own delay, so they stepped by 47 to 86 ms.
+- **Fix.** From format version 5, the log has each segment's PTS delay, and `GET /v1/ingest/CHANNEL` returns the least one as `pts_delay`. A successor with a shorter delay takes on its predecessor's. One with a longer delay starts its audio where the predecessor's has ended.
+- **Failed.** Cutting only the audio of a successor with a shorter delay removed the step, but Shaka still froze at both such joins, where the pictures overlapped.
+- **Cost.** Two or three bytes per segment in the log, and up to 0.25 s of delay for such a successor.
+- **Tests.** `TestAudioHasNoStepAtAReconnect` and `TestDescriptionHasTheLeastPTSDelayOfTheNewestBroadcast`.

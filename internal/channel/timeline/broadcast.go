@@ -73,6 +73,9 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	if source.Index == 0 {
 		record.Epoch = source.Epoch
 	}
+	if c.settings.Format.GetVersion() >= 5 {
+		record.PTSDelay = source.PTSDelay
+	}
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}

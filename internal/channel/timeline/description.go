@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -16,6 +17,8 @@ type Description struct {
 	NextSequence int64 `json:"next_sequence,omitempty"`
 	// EndTicks is the 33-bit DTS at which the newest segment ends. It is valid if there are Segments.
 	EndTicks int64 `json:"end_ticks"`
+	// PTSDelay is the least Source.PTSDelay of Broadcast, since dropped frames only raise one. It is 0 if none is known.
+	PTSDelay int64 `json:"pts_delay,omitempty"`
 	// Format is that of the newest segment.
 	Format media.Format `json:"format"`
 	// EarlierFormats holds, by index, the formats of the segments of Broadcast that differ from Format.
@@ -75,6 +78,9 @@ func (c *Channel) Describe() Description {
 	for index, s := range c.segments {
 		if s.Broadcast == description.Broadcast {
 			description.StartTicks[s.Index] = s.Info.StartTicks
+			if s.PTSDelay > 0 {
+				description.PTSDelay = min(s.PTSDelay, cmp.Or(description.PTSDelay, s.PTSDelay))
+			}
 		}
 		if s.Broadcast == description.Broadcast && s.Info.Format != description.Format {
 			description.EarlierFormats[s.Index] = s.Info.Format

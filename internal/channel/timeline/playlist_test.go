@@ -296,3 +296,16 @@ func TestRetryInAnotherFormatVersionIsADuplicate(t *testing.T) {
 	_, err = o.upload(retry, 4)
 	require.Equal(t, &IndexConflictError{Index: 0, ExpectedIndex: 1}, err)
 }
+
+func TestDescriptionHasTheLeastPTSDelayOfTheNewestBroadcast(t *testing.T) {
+	o := newOwner(t)
+	for broadcastIndex, delays := range [][]int64{{7200}, {16200, 13200, 0, 19200}} {
+		for index, delay := range delays {
+			source := o.newSource(string(rune('a'+broadcastIndex)), int64(index))
+			source.PTSDelay, source.IsTakeover = delay, true
+			o.save(source, 4)
+		}
+	}
+	require.EqualValues(t, 13200, o.Describe().PTSDelay)
+	require.EqualValues(t, 13200, o.follower.Describe().PTSDelay)
+}

@@ -144,6 +144,9 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 			codeOptional(codec, &s.variants, (*variantParts).codeFields)
 		}
 	}
+	if codec.Version() >= 5 {
+		wire.Int(codec, &s.PTSDelay)
+	}
 }
 
 // codeEffort stores media.EffortSlow as media.EffortFull before version 4.

@@ -54,6 +54,8 @@ type Source struct {
 	Object        object.Ref
 	Info          media.SegmentInfo
 	Discontinuity bool
+	// PTSDelay is the result of mpegts.MeasurePTSDelay, or 0. It is stored from format version 5.
+	PTSDelay int64 `json:",omitempty"`
 	// Parts divides the segment, from format version 4. IsOpen is set while more will follow: Object and Info then
 	// cover those so far, and a later Source with the same Index repeats them. See parts.go.
 	Parts  []media.Part `json:",omitempty"`

@@ -22,6 +22,8 @@ const (
 	maxDTSExcess = second / 2
 	// maxAudioLead is how much audio may precede the first video frame.
 	maxAudioLead = second / 10
+	// Between these limits, two broadcasts' PTS delays differ by their encoders' B-frames, not by rounding or a still screen.
+	minPTSDelayChange, maxPTSDelayChange = second / 200, second / 4
 )
 
 // outputState is what the next segment inherits from those before it.
@@ -40,6 +42,7 @@ type outputState struct {
 	isVideoOnly bool // See Previous.IsVideoOnly.
 	// hasPrevious is set if the first segment continues another broadcast, and isInterrupted if one will probably continue the last.
 	hasPrevious, isInterrupted bool
+	previousPTSDelay           int64 // See Previous.PTSDelay.
 	// lastAudioPTS and audioEnd are those of the latest output frame.
 	lastAudioPTS, audioEnd int64
 }
@@ -99,7 +102,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	output, first := &s.output, s.video.frames[0]
 	if output.index == 0 && s.options.FindPrevious != nil {
 		if previous, exists := s.options.FindPrevious(); exists {
-			output.startTicks, output.hasPrevious = previous.EndTicks, true
+			output.startTicks, output.previousPTSDelay, output.hasPrevious = previous.EndTicks, previous.PTSDelay, true
 			output.audioConfig, output.isVideoOnly = cmp.Or(output.audioConfig, previous.Audio), previous.IsVideoOnly
 			s.parts.isPermanent = s.parts.isPermanent || previous.HasParts && first.role != startsSegment
 		}
@@ -115,6 +118,9 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	highestPTS := slices.MaxFunc(video, func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
 	c.endPTS = min(c.endPTS, c.endDTS+max(0, highestPTS-video[len(video)-1].DTS)+maxAudioCutDelay+maxJitter)
 	output.dtsExcess = min(max(output.dtsExcess, h264.MeasureDTSExcess(video)), maxDTSExcess)
+	// With fewer B-frames than the predecessor, the first pictures would overlap its last ones.
+	ptsDelay := slices.MinFunc(video, media.ComparePTS).PTS - first.DTS + output.dtsExcess + minDTSLead
+	output.dtsExcess = min(output.dtsExcess+max(0, -output.measurePTSDelayChange(ptsDelay)), maxDTSExcess)
 	dtsOffset, durationTicks := output.startTicks-first.DTS, c.endDTS-first.DTS
 	ptsOffset, startPTS := dtsOffset+output.dtsExcess+minDTSLead, int64(math.MaxInt64)
 	if !first.picture.IsRandomAccess() {
@@ -153,8 +159,9 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	audio := output.fillAudio(inputAudio, s.listConversionLookahead(c, ptsOffset), min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, isLast)
 
 	segment := Segment{
-		Data: mpegts.Mux(s.getOutputBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
-		Info: info, Discontinuity: output.index > 0 && (first.followsJump && !first.keepsReferences || !isSameFormat(info.Format, output.format)),
+		Data:     mpegts.Mux(s.getOutputBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
+		PTSDelay: mpegts.MeasurePTSDelay(video, info),
+		Info:     info, Discontinuity: output.index > 0 && (first.followsJump && !first.keepsReferences || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: min(MaxKeyframeInterval, media.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
 		Silence:          media.ConvertToDuration(audio.SilenceTicks),
 		AudioTrackCount:  s.audioTrackCount, Irregularities: output.gaps.Irregularities,
@@ -168,6 +175,16 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	s.openIndex, s.plannedCount, s.mappedCount = s.openIndex-c.frameCount, s.plannedCount-c.frameCount, s.mappedCount-c.frameCount
 	s.audio.discard(s.countAudioBefore(c.endPTS))
 	return segment
+}
+
+// measurePTSDelayChange returns by how much the first segment's ptsDelay exceeds that of the previous broadcast.
+// It returns 0 for later segments, and outside minPTSDelayChange to maxPTSDelayChange.
+func (o *outputState) measurePTSDelayChange(ptsDelay int64) int64 {
+	change := ptsDelay - o.previousPTSDelay
+	if size := max(change, -change); o.index > 0 || o.previousPTSDelay <= 0 || size < minPTSDelayChange || size > maxPTSDelayChange {
+		return 0
+	}
+	return change
 }
 
 // countAudioBefore returns the number of leading mapped frames that start before pts on the timeline.
@@ -199,11 +216,12 @@ func (o *outputState) fillAudio(frames, lookahead []media.Sample, startPTS, endP
 	if o.audioConfig == (aac.AudioConfig{}) {
 		return audio
 	}
+	startPTS -= max(0, o.measurePTSDelayChange(startPTS-o.startTicks)) // The predecessor's audio has ended that much earlier.
 	if o.format.AudioCodec == "" {
 		o.audioEnd = startPTS
 	}
 	switch {
-	case o.index == 0 && o.hasPrevious: // The predecessor's audio covers the time before the first picture; see aac.FillLostFrames.
+	case o.index == 0 && o.hasPrevious: // The predecessor's audio covers the time before startPTS; see aac.FillLostFrames.
 		o.lastAudioPTS = startPTS - 1
 	case o.format.AudioCodec == "" && len(frames) > 0 && frames[0].PTS-startPTS <= aac.MaxAudioGap:
 		o.audioEnd = max(startPTS, frames[0].PTS)

@@ -264,6 +264,7 @@ func (s *Segmenter) joinPart(built Segment, c cut, video []media.Sample, picture
 	}
 	video, pictures = splitFrames(p.video.frames)
 	joined.Parts = append(slices.Clip(p.segment.Parts), part)
+	joined.PTSDelay = first.PTSDelay
 	joined.Discontinuity, joined.PrerollDuration = first.Discontinuity, s.output.preroll.measurePreroll(pictures[0])
 	joined.IsOpen = c.frameCount < len(s.video.frames) && s.video.frames[c.frameCount].role == startsLaterPart
 

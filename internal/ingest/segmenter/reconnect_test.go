@@ -14,7 +14,7 @@ import (
 
 // cutShortBroadcast returns the audio of 30 frames whose PTS follow their DTS by delay. Their input audio starts
 // audioStart after the first picture, and ends audioEnd after the last.
-func cutShortBroadcast(t *testing.T, previous *segmenter.Previous, delay, audioStart, audioEnd int64) (audio []media.Sample, endTicks int64) {
+func cutShortBroadcast(t *testing.T, previous *segmenter.Previous, delay, audioStart, audioEnd int64) (audio []media.Sample, end segmenter.Previous) {
 	const frameCount = 30
 	s, err := segmenter.New(segmenter.Options{
 		FindPrevious: func() (segmenter.Previous, bool) {
@@ -25,7 +25,8 @@ func cutShortBroadcast(t *testing.T, previous *segmenter.Previous, delay, audioS
 		},
 		OnSegment: func(segment segmenter.Segment) error {
 			stream, err := mpegts.Demux(segment.Data)
-			audio, endTicks = append(audio, stream.Audio...), segment.Info.StartTicks+media.ConvertToTicks(segment.Info.Duration)
+			audio = append(audio, stream.Audio...)
+			end = segmenter.Previous{EndTicks: segment.Info.StartTicks + media.ConvertToTicks(segment.Info.Duration), PTSDelay: segment.PTSDelay}
 			return err
 		},
 	})
@@ -43,23 +44,30 @@ func cutShortBroadcast(t *testing.T, previous *segmenter.Previous, delay, audioS
 	}
 	writeAudioUntil(3 * second)
 	require.NoError(t, s.FlushInterrupted())
-	return audio, endTicks
+	return audio, end
 }
 
 // Chromium discards the video up to the next keyframe if an audio frame starts before its predecessor, or over two frames after it.
 // See journal/bugs/audio-step-at-a-reconnect.md.
 func TestAudioHasNoStepAtAReconnect(t *testing.T) {
 	const step = mpegtstest.AudioFrameTicks * 2 / 7
-	for _, delay := range []int64{0, 2 * frameTicks} {
+	for _, test := range []struct {
+		delay, nextDelay int64
+		isDelayKnown     bool
+	}{{0, 0, false}, {2 * frameTicks, 2 * frameTicks, false}, {0, 0, true}, {2 * frameTicks, 2 * frameTicks, true}, {0, 2 * frameTicks, true}, {2 * frameTicks, 0, true}, {frameTicks, 0, true}} {
 		for audioEnd := int64(-12 * step); audioEnd <= 4*step; audioEnd += step {
 			for audioStart := int64(-12 * step); audioStart <= 12*step; audioStart += step {
-				before, endTicks := cutShortBroadcast(t, nil, delay, audioEnd/3, audioEnd)
-				after, _ := cutShortBroadcast(t, &segmenter.Previous{EndTicks: endTicks}, delay, audioStart, 0)
+				before, end := cutShortBroadcast(t, nil, test.delay, audioEnd/3, audioEnd)
+				if !test.isDelayKnown {
+					end.PTSDelay = 0
+				}
+				after, nextEnd := cutShortBroadcast(t, &end, test.nextDelay, audioStart, 0)
+				require.GreaterOrEqual(t, nextEnd.PTSDelay, end.PTSDelay, "pictures overlap with %+v", test)
 				joined := slices.Concat(before, after)
 				for index, frame := range joined[1:] {
 					distance := frame.PTS - joined[index].PTS
 					require.True(t, distance > 0 && distance <= 2*mpegtstest.AudioFrameTicks,
-						"audio frame %d of %d is %d ticks after its predecessor, with delay %d, audioEnd %d and audioStart %d", index+1, len(before), distance, delay, audioEnd, audioStart)
+						"audio frame %d of %d is %d ticks after its predecessor, with %+v, audioEnd %d and audioStart %d", index+1, len(before), distance, test, audioEnd, audioStart)
 				}
 			}
 		}

@@ -45,6 +45,8 @@ const maxWaitingSize = 2*media.MaxSegmentSize - mpegts.MaxFrameSize
 type Segment struct {
 	Data []byte // MPEG-TS, owned by the receiver.
 	Info media.SegmentInfo
+	// PTSDelay is the result of mpegts.MeasurePTSDelay.
+	PTSDelay int64
 	// Discontinuity is set after a timestamp jump or a change of format.
 	Discontinuity bool
 	// KeyframeInterval is the length of the latest GOP, or of the unfinished one if that is longer.
@@ -64,6 +66,8 @@ type Segment struct {
 // Previous describes the end of a channel's earlier broadcast.
 type Previous struct {
 	EndTicks int64 // A 33-bit DTS.
+	// PTSDelay, if positive, is how many ticks after EndTicks the pictures and the audio end.
+	PTSDelay int64
 	// Audio is continued with silence if the new broadcast has none, because players stall otherwise.
 	Audio aac.AudioConfig
 	// IsVideoOnly means that live playlists have no audio track. A broadcast without audio then adds none.

@@ -45,6 +45,7 @@ func Probe(data []byte) (media.SegmentInfo, error) {
 type Inspection struct {
 	Info      media.SegmentInfo
 	Keyframes KeyframeSpans
+	PTSDelay  int64 // The result of MeasurePTSDelay.
 	// AudioTrackCount includes the tracks that are not read.
 	AudioTrackCount int
 	LeadingGap      LeadingGap // Set by InspectUpload.
@@ -108,8 +109,17 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 	spans.Longest = max(media.ConvertToDuration(longestInterval), spans.Last)
 	return Inspection{
 		Info: info, AudioTrackCount: c.demuxer.audioTrackCount,
-		Keyframes: spans, HasLostAudioFrames: len(fillLostFrames(stream.Audio)) > len(stream.Audio),
+		Keyframes: spans, PTSDelay: MeasurePTSDelay(stream.Video, info), HasLostAudioFrames: len(fillLostFrames(stream.Audio)) > len(stream.Audio),
 	}, nil
+}
+
+// MeasurePTSDelay returns the ticks from a segment's first DTS to its first picture, by which its audio also ends after its DTS.
+// It returns 0 for a Dependent segment, which may start inside a run of B-frames.
+func MeasurePTSDelay(video []media.Sample, info media.SegmentInfo) int64 {
+	if info.Dependent {
+		return 0
+	}
+	return max(0, video[0].PTS-video[0].DTS)
 }
 
 // estimateDuration returns the ticks of a segment whose last frame lasts frameTicks. If the audio has far
