@@ -16,14 +16,14 @@
 
 FFmpeg decoded 30 loss patterns of each of nine x264 settings without a message. On 18 of them the pictures have 27.5 dB against the original, and 25.9 dB with FFmpeg's concealment. No hardware decoder was tried.
 
-- **Cost.** A damaged frame loses its intact macroblocks. A damaged keyframe joins two GOPs, which may need Dependent segments. Following the references takes 64 µs per second of 60 fps (`BenchmarkLiveDemuxer`, one run).
+- **Cost.** A damaged frame loses its intact macroblocks. A damaged keyframe joins two short GOPs, or [repeats the previous one](concealed-keyframe-joins-gops.md). Following the references takes 64 µs per second of 60 fps (`BenchmarkLiveDemuxer`, one run).
 - **Tests.** `TestSourceDecodesStrictlyAfterLostPackets`, `TestLiveVideoDecodesStrictlyAfterLostPackets` and `TestLiveDemuxerSurvivesLossesWithWrongBytes`.
 
 ## Still open
 
 These frames stay as they arrived, and are marked for MP4 files:
 
-- A damaged keyframe that starts a stream, changes its SPS, or whose loss could leave a GOP of over 14 s. No earlier picture can replace the first (`TestSourceDecodesStrictlyAfterALossInItsFirstKeyframe`, an expected failure).
+- A damaged keyframe that starts a stream, changes its SPS, or follows a GOP of over 4.5 s and cannot repeat an IDR picture. No earlier picture can replace the first (`TestSourceDecodesStrictlyAfterALossInItsFirstKeyframe`, an expected failure).
 - Those of numbered segments from other muxers, since a new numbering would have to continue in the next request (`TestNumberedSegmentDecodesStrictlyAfterLostPackets`, an expected failure).
 - Those with field pictures, long-term references or `pic_order_cnt_type` 1, and those before the next IDR picture after a start at a recovery point or after frames that the publisher omitted.
 

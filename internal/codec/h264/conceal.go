@@ -9,12 +9,17 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// maxConcealedGOPTicks keeps a GOP that has lost its keyframe below the longest keyframe interval that ingest accepts.
-const maxConcealedGOPTicks = 14 * media.TicksPerSecond
+const (
+	// maxConcealedGOPTicks keeps a GOP that has lost its keyframe below the longest keyframe interval that ingest accepts.
+	maxConcealedGOPTicks = 29 * media.TicksPerSecond / 2
+	// usualMaxGOPTicks is x264's default at 25 fps. Scene cuts can make all earlier GOPs shorter.
+	usualMaxGOPTicks = 10 * media.TicksPerSecond
+)
 
 // Concealer keeps a live stream valid after a loss, because Chromium stops at a damaged slice or a missing reference frame.
-// It replaces a damaged frame by a copy of an earlier one. Until the next IDR picture, it then renumbers the frames, and
-// changes the slice headers that name a missing one. It needs no later frame. See journal/bugs/lost-packets-stop-browsers.md.
+// It replaces a damaged frame by a copy of an earlier one, which for an IDR picture may be the previous IDR picture.
+// Until the next IDR picture, it then renumbers the frames, and changes the slice headers that name a missing one.
+// It needs no later frame. See journal/bugs/lost-packets-stop-browsers.md.
 //
 // The zero value is ready for use.
 type Concealer struct {
@@ -32,6 +37,45 @@ type Concealer struct {
 
 	keyframeDTS, longestGOPTicks int64
 	hasKeyframe                  bool
+	lastIDR                      idrPicture
+}
+
+// idrPicture holds the units of an intact IDR picture, with their start codes.
+type idrPicture struct {
+	parameterSets, slices []byte
+	lsb                   int
+}
+
+func (p *idrPicture) readUnits(accessUnit []byte, lsb int) {
+	p.parameterSets, p.slices, p.lsb = p.parameterSets[:0], p.slices[:0], lsb
+	for unit := range bytes.SplitSeq(accessUnit, ShortStartCode) {
+		if unit = bytes.TrimRight(unit, "\x00"); len(unit) == 0 {
+			continue
+		}
+		switch h264syntax.NALUType(unit[0] & 0x1f) {
+		case h264syntax.NALUTypeSPS, h264syntax.NALUTypePPS:
+			p.parameterSets = append(append(p.parameterSets, 0, 0, 0, 1), unit...)
+		case h264syntax.NALUTypeIDR:
+			p.slices = append(append(p.slices, 0, 0, 0, 1), unit...)
+		default:
+		}
+	}
+}
+
+// replaceSlices returns accessUnit with the slices of p, or nil if those need other parameter sets or another lsb.
+func (p *idrPicture) replaceSlices(accessUnit []byte, lsb int) []byte {
+	var damaged idrPicture
+	if damaged.readUnits(accessUnit, lsb); len(p.slices) == 0 || lsb != p.lsb || !bytes.Equal(damaged.parameterSets, p.parameterSets) {
+		return nil
+	}
+	var data []byte
+	for unitType, unit := range IterateHeaders(accessUnit) {
+		if IsSlice(unitType) {
+			break
+		}
+		data = append(append(data, 0, 0, 0, 1), unit...)
+	}
+	return append(data, p.slices...)
 }
 
 type heldFrame struct{ inputNumber, outputNumber, lsb int }
@@ -46,7 +90,19 @@ func (c *Concealer) Conceal(frame media.Sample, isDamaged bool) media.Sample {
 	sps, gopTicks := c.parser.sps, media.UnwrapTimestamp(frame.DTS-c.keyframeDTS, 0)
 	startsGOP := picture.IsRandomAccess() && !picture.StartsRefresh()
 	c.isTracking = c.isTracking && sps == previousSPS && !c.parser.previous.isField && !picture.ExtendsFrame()
-	canReplace := c.isTracking && (!startsGOP || gopTicks+max(gopTicks, c.longestGOPTicks) <= maxConcealedGOPTicks)
+	nextGOPTicks := max(gopTicks, c.longestGOPTicks)
+	// Two joined GOPs that exceed a segment would need a Dependent one, for which viewers are not offered the source.
+	exceedsSegment := media.ConvertToDuration(gopTicks+nextGOPTicks) > media.MaxSegmentDuration
+	switch {
+	case !picture.IsIDR || c.parser.previous.isField || picture.ExtendsFrame():
+	case !isDamaged:
+		c.lastIDR.readUnits(frame.Data, picture.lsb)
+	case c.isTracking && exceedsSegment:
+		if data := c.lastIDR.replaceSlices(frame.Data, picture.lsb); data != nil {
+			frame.Data, isDamaged = data, false
+		}
+	}
+	canReplace := c.isTracking && (!startsGOP || gopTicks+max(nextGOPTicks, usualMaxGOPTicks) <= maxConcealedGOPTicks)
 	if isDamaged && !canReplace {
 		frame.Data, isDamaged = MarkDamaged(frame.Data), false
 	}

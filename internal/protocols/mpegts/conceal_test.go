@@ -188,3 +188,43 @@ func TestFrameThatFillsItsLastPacketIsKeptAtAJoin(t *testing.T) {
 		require.True(t, reflect.DeepEqual(expected, readLiveVideo(t, input)), "%s: frames after %d joins", name, joinCount)
 	}
 }
+
+// See journal/bugs/concealed-keyframe-joins-gops.md.
+func TestDamagedIDRPictureMakesNoGOPLongerThanASegment(t *testing.T) {
+	for name, test := range map[string]struct {
+		options                       string
+		damagedIndexes, keyframeTimes []int
+	}{
+		"GOPs of 4 s":            {"-g 40", []int{2}, []int{0, 4, 8, 12, 16}},
+		"a scene cut":            {"-g 100 -force_key_frames 6", []int{1}, []int{0, 6, 16}},
+		"two successive GOPs":    {"-g 20", []int{2, 3}, []int{0, 2, 6, 8, 10, 12, 14, 16}},
+		"slices and no B-frames": {"-g 40 -slices 3 -bf 0", []int{1, 2}, []int{0, 4, 8, 12, 16}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=10:s=320x180:d=18 -c:v libx264 -threads 1 -preset veryfast -crf 10 -sc_threshold 0 "+test.options+" -f mpegts -")
+			var lossy []byte
+			keyframeIndex, packetIndex := -1, 0
+			for packet := range slices.Chunk(input, mpegts.PacketSize) {
+				if packetIndex++; bytes.Contains(packet, []byte("\x00\x00\x01\x67")) {
+					keyframeIndex, packetIndex = keyframeIndex+1, 0
+				}
+				if !slices.Contains(test.damagedIndexes, keyframeIndex) || packetIndex < 4 || packetIndex >= 11 {
+					lossy = append(lossy, packet...)
+				}
+			}
+			video := readLiveVideo(t, lossy)
+			var keyframeTimes []int
+			for index, frame := range video {
+				if frame.IsKeyframe {
+					keyframeTimes = append(keyframeTimes, index/10)
+				}
+			}
+			require.Equal(t, test.keyframeTimes, keyframeTimes)
+			output := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
+			expected, actual := mpegtstest.DecodePictures(t, input, "-i -"), mpegtstest.DecodePictures(t, output, "-err_detect explode -i -")
+			require.Len(t, actual, len(expected))
+			require.Equal(t, expected[160:], actual[160:])
+		})
+	}
+}
