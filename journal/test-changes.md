@@ -648,3 +648,7 @@ The expected failure `TestNumberedSegmentGetsSilenceForALostAudioFrame` required
 ## A takeover that does not wait
 
 `TestTakeoverOverHTTPNeedNotWaitForTheAnswer` sends its bodies in chunks, as FFmpeg does. With `Content-Length`, an index 0 now [needs its client](bugs/abandoned-takeover-evicts.md#without-a-start-revision). No second reader has seen this.
+
+## The PTS delay
+
+`TestProbeDescribesSegment` also expects the new field `PTSDelay`. `TestAudioHasNoStepAtAReconnect` keeps its cases, and has five more.

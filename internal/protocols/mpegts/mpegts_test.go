@@ -86,7 +86,7 @@ func TestProbeDescribesSegment(t *testing.T) {
 			Format:   media.Format{Width: 160, Height: 90, FrameRate: 29.97, VideoCodec: "avc1.64000b", AudioCodec: "mp4a.40.2", SampleRate: 44100, ChannelCount: 1},
 			Duration: 4004 * time.Millisecond, FrameCount: 120, Keyframes: media.Keyframes{60},
 		},
-		Keyframes: mpegts.KeyframeSpans{Longest: 2002 * time.Millisecond, Last: 2002 * time.Millisecond}, AudioTrackCount: 1,
+		Keyframes: mpegts.KeyframeSpans{Longest: 2002 * time.Millisecond, Last: 2002 * time.Millisecond}, PTSDelay: 2 * 3003, AudioTrackCount: 1,
 	}, inspection)
 }
 
