@@ -7,11 +7,12 @@
 **Cause.** A snapshot of format version 4 [has no history](history-is-lost-when-a-shard-moves.md), and a busy shard has replaced its log with one. A rolling upgrade has the same gap.
 
 **Fix.** For items of that format the catalog stands in. The server that answers a ban withdraws all windows from the first one on whose recording became ready, or whose live clip was cut, within `retention`.
-That takes the wall clock, because those items have no revision for their end. In the same run 2 items remained, of bans that release 0.4.0 had answered by its own rule.
+That takes the wall clock, because those items have no revision for their end. In two such runs 2 and 8 items remained, all of bans that release 0.4.0 had answered just before its stop.
 
 **Cost.** A ban reads etcd once more. For `retention` after an upgrade, it reaches further back by the time that a recording needed to become ready.
 
 **Test.** `TestBanWithdrawsTheRecentWindowsOfFormatVersion4`.
 
-**Open.** Such a broadcast gives no evidence. If it is unrecorded and its clips are older than `retention`, they return: neither the snapshot nor the catalog says whether it ended a minute or an hour ago,
+**Open.** A ban that release 0.4.0 answers covers only the newest broadcast, and none that has left the playlists if its owner stops before it has marked that.
+Such a broadcast gives no evidence. If it is unrecorded and its clips are older than `retention`, they return: neither the snapshot nor the catalog says whether it ended a minute or an hour ago,
 so only hiding every channel's last broadcast would cover them. `TestBanAfterASnapshotOfVersion4CoversAnEndedBroadcast` shows the missing history.
