@@ -79,7 +79,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
-	c.hasRequestRecord, c.isSealing, c.wakeAt = true, false, 0
+	c.hasRequestRecord, c.isSealing, c.sealingKey, c.wakeAt = true, false, object.Key{}, 0
 	receipt := Receipt{Sequence: sequence, IsAhead: isAhead, AcceptsParts: c.acceptsParts(&source)}
 	if !receipt.AcceptsParts {
 		record.Parts = nil
@@ -180,7 +180,7 @@ func (c *Channel) checkSession(source *Source, now time.Duration) error {
 	switch verdict := c.ReportSession(report, now); {
 	case verdict == VerdictClosed:
 		return fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrBroadcastClosed)
-	case verdict != VerdictPublish && c.hasSessions():
+	case verdict != VerdictPublish && c.hasSessions() && (c.sealingKey == object.Key{} || c.sealingKey != source.Object.Key):
 		return ErrChannelBusy
 	}
 	return nil

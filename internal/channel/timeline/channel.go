@@ -102,6 +102,9 @@ type Channel struct {
 	isWithdrawing bool
 	// isSealing is set from a request or timeout that needs the open segment complete, until that changes.
 	isSealing bool
+	// sealingKey is the object of a first segment for which the incumbent's open segment is sealed, until the next save.
+	// That segment keeps the turn that it had, since the incumbent would repeat the sealed frames.
+	sealingKey object.Key
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
 	pacing           alignedPacing

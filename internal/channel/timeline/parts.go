@@ -138,7 +138,7 @@ func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
 	case c.open == nil:
 		return false, nil
 	case !isCurrent:
-		c.isSealing = true
+		c.isSealing, c.sealingKey = true, source.Object.Key
 		return false, ErrSealing
 	}
 	commonCount := min(len(source.Parts), len(c.open.Parts))

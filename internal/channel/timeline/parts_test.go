@@ -188,3 +188,31 @@ func TestBlockingReloadByPart(t *testing.T) {
 	_, err := o.FindPart(SourceIndex, PartPosition{Sequence: 2})
 	require.ErrorIs(t, err, ErrPartPending)
 }
+
+// See journal/bugs/standby-seals-without-taking-over.md.
+func TestFirstSegmentThatHasSealedAnotherKeepsItsTurn(t *testing.T) {
+	for name, hasIncumbentSaved := range map[string]bool{"the incumbent only reports": false, "the incumbent saves first": true} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwnerWithOpenSegment(t)
+			o.advanceAndSeal(3 * time.Second)
+			o.openStream("b", channel.LatencyLow)
+			first := o.newPartSource("b", 0, 8)
+			_, err := o.upload(first, 4)
+			require.ErrorIs(t, err, ErrSealing)
+			o.advanceAndSeal(commitInterval)
+			require.Nil(t, o.open)
+
+			o.ReportSession(Report{Broadcast: "a", Epoch: o.GetEpoch("a"), HasSession: true, Activity: ActivitySending}, o.now)
+			if hasIncumbentSaved {
+				o.save(o.newPartSource("a", 2, 8), 4)
+			}
+			if _, err = o.upload(first, 4); hasIncumbentSaved {
+				require.ErrorIs(t, err, ErrChannelBusy)
+				return
+			}
+			require.NoError(t, err)
+			_, err = o.upload(o.newPartSource("a", 2, 8), 4)
+			require.ErrorIs(t, err, ErrBroadcastClosed, "a repetition of the sealed segment")
+		})
+	}
+}
