@@ -19,5 +19,7 @@ Fixed without parts. `bN-filled.m3u8`, which `master.m3u8` names, was never affe
 
 - **Open with parts.** By its source, hls.js times out a blocking reload of parts after 3.2 s, so their end is not deferred. The last entry stays until the next broadcast's first whole segment,
   which leaves a player without parts under 4 s only if that broadcast starts within about 2 s, or faster than real time.
+- **Tried with parts.** Deferring their end tag too passes the expected failure's model of a polling viewer. It was not kept, and no real player was run, because by the code it harms viewers of parts at every such join.
+  The ended window's part tags would leave the playlist at once, and a next window without parts would drop `PART-HOLD-BACK`, [which stops Shaka](shaka-needs-part-hold-back.md). A fix must list parts across windows.
 - **Tests.** `TestNewestRenditionListsALastEntryUntilItsViewersHaveReloaded`, `TestNewestRenditionListsEveryEntryForATargetDuration` and `TestNewestRenditionContinuesAWindowWithoutAnEndTag`.
   `TestNewestRenditionWithPartsListsEveryEntryForATargetDuration` is expected to fail.
