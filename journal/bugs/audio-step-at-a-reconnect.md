@@ -22,6 +22,7 @@
 - **Cost.** A broadcast that continues another loses the sound before its first picture, usually one frame. That was already so without B-frames.
 - **Numbered segments** get the same silence from format version 5 (`mpegts.FillLostAudioFrames`). A gap that later timestamps take back is jitter, and the segment stays unchanged.
   A retry must not get 409 while the version rises, so a server computes both forms, and the owner accepts the checksum of either. That costs one more copy of such a segment, which also loses its unread tracks, as in any repair.
+  With two frames missing from every second segment, Shaka and the native player each stalled for about 7 s of 17 s before the fix, and not at all after it (one run each).
 - **Open.** A frame that is lost exactly between two numbered segments, or in parts that `push` did not cut, gets no silence. Parts are listed before their segment is complete.
   A standby whose B-frames differ from its predecessor's still makes a step, since its segments are cut before its turn and only shifted.
 - **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestLostAudioFramesLeaveNoStep`, `TestNumberedSegmentGetsSilenceForALostAudioFrame`, `TestOnlyLostAudioFramesGetSilence`, `TestRetryInAnotherFormatVersionIsADuplicate`, and the player case above.
