@@ -128,7 +128,7 @@ $(RELEASE_BINARIES):
 	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && git archive $(@F) | tar -x -C "$$directory" && \
 		go build -C "$$directory" -o $@ ./cmd/sparecast
 
-# Needs root, cgroup v1, tc, mkfs.ext4, 4 idle cores and 20 GB free in TMPDIR, which should be a tmpfs. It takes about 10 minutes.
+# Needs root, cgroup v1, tc, mkfs.ext4, 8 idle cores and 20 GB free in TMPDIR, which should be a tmpfs. It takes about 17 minutes.
 test-overload:
 	go test ./test/overload -count 1 -v -timeout 30m -parallel 2 -overload
 

@@ -652,3 +652,13 @@ The expected failure `TestNumberedSegmentGetsSilenceForALostAudioFrame` required
 ## The PTS delay
 
 `TestProbeDescribesSegment` also expects the new field `PTSDelay`. `TestAudioHasNoStepAtAReconnect` keeps its cases, and has five more.
+
+## The audit's outdated rules
+
+The first whole audit of this release failed on three rules that the product had outgrown.
+
+| Rule | Why it was wrong | Now |
+| --- | --- | --- |
+| No plaintext request for `/healthz` is answered. | `listen.http` answers a load balancer's checks without TLS. | Those two routes answer there. Six other routes answer on no listener, even with an admin token. |
+| A fallback with a preroll is named `A~B.ts`. | Since 0.4.0 it is `idr.A~B.ts`. Earlier audits had no such gap. | The prefix is required with a preroll, and is otherwise allowed only for the source with open GOPs. |
+| The durations add up to the frames. | The last segment covers sound that follows its last frame: 2.421 s for 144 frames. | A longer last segment must end within 1 ms of its sound. |

@@ -190,11 +190,15 @@ func (c *channelChecker) checkGaps() {
 }
 
 // trimPreroll returns the source's name if name joins the source of sequence to its immediate predecessors, or else name.
+// A joined segment asks for an IDR picture, and so may a single one that can start at a recovery point.
 func (c *channelChecker) trimPreroll(name string, sequence int) string {
 	sources := c.listings[sourceLevel]
 	expected := sources[sequence].Segment
 	for distance := range strings.Count(name, "~") {
 		expected = strings.TrimSuffix(sources[sequence-1-distance].Segment, ".ts") + "~" + expected
+	}
+	if strings.Contains(name, "~") || c.hasRecoveryPoints && strings.HasPrefix(name, "idr.") {
+		expected = "idr." + expected
 	}
 	if name != expected {
 		return name

@@ -225,9 +225,11 @@ func TestCheckerJudgesFallbacksWithAPrerollOrBesideAHiddenEntry(t *testing.T) {
 		fallback              string
 		isViolation           bool
 	}{
-		{0, noLevel, "4-1~4-2~4-3", false},
-		{0, noLevel, "4-1~4-3", true},
-		{3, noLevel, "4-2~2-3", true},
+		{0, noLevel, "idr.4-1~4-2~4-3", false},
+		{0, noLevel, "4-1~4-2~4-3", true},
+		{0, noLevel, "idr.4-3", true},
+		{0, noLevel, "idr.4-1~4-3", true},
+		{3, noLevel, "idr.4-2~2-3", true},
 		{3, 2, "2-3", false},
 		{3, 2, "1-3", false},
 		{0, 1, "1-3", false},

@@ -42,11 +42,12 @@ type savedSegment struct {
 // channelChecker checks the history of one channel.
 type channelChecker struct {
 	*channelHistory
-	history    *history
-	violations []violation
-	saved      map[int]savedSegment             // By sequence.
-	listings   [sourceLevel + 1]map[int]listing // By level, then sequence.
-	contents   map[string]content               // By segment.
+	history           *history
+	violations        []violation
+	saved             map[int]savedSegment             // By sequence.
+	listings          [sourceLevel + 1]map[int]listing // By level, then sequence.
+	contents          map[string]content               // By segment.
+	hasRecoveryPoints bool
 }
 
 func (c *channelChecker) addViolation(rule, format string, arguments ...any) {

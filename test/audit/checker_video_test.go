@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -76,6 +77,13 @@ func (c *videoChecker) checkFrames() {
 			return
 		}
 	}
+	if last := len(sources) - 1; starts[last] < len(sourceFrames) && len(sourceFrames) < starts[last+1] {
+		// The last segment lasts until the end of any sound that follows its last frame.
+		endTicks := float64(sourceFrames[starts[last]].pts) + 90000*sources[last].getDuration().Seconds()
+		if math.Abs(endTicks-float64(c.findAudioEnd(last))) < 90 {
+			starts[last+1] = len(sourceFrames)
+		}
+	}
 	if len(sourceFrames) != starts[len(sources)] {
 		c.addViolation("frames", "the source has %d frames, but durations for %d", len(sourceFrames), starts[len(sources)])
 		return
@@ -99,6 +107,17 @@ func (c *videoChecker) checkFrames() {
 		}
 	}
 	c.t.Logf("%s: decoded %d frames of %d source segments and their renditions", c.Name, frameCount, len(sources))
+}
+
+// findAudioEnd returns the time in ticks at which the sound of a source segment ends.
+func (c *videoChecker) findAudioEnd(sequence int) int {
+	output, _ := c.runFFmpeg(sourceLevel, sequence, sequence+1, "-map 0:a -c copy -f framecrc -")
+	require.Contains(c.t, string(output), "#tb 0: 1/90000")
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	var dts, pts, duration int
+	_, err := fmt.Sscanf(lines[len(lines)-1], "0, %d, %d, %d,", &dts, &pts, &duration)
+	require.NoError(c.t, err)
+	return pts + duration
 }
 
 // compareFrames checks consecutive published segments, from sequence first to before end.

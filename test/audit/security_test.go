@@ -85,7 +85,13 @@ func TestSecurityListeners(t *testing.T) {
 		}
 	}
 	for _, address := range []string{listen.HTTP, listen.Peer, listen.EtcdClient, listen.EtcdPeer} {
-		assert.Contains(t, []int{0, 400}, c.client.send(t.Context(), request{url: "http://" + address + "/healthz"}).status, "plaintext on %s", address)
+		for _, path := range []string{"/healthz", "/readyz", "/", "/metrics", "/v1/status", "/v1/ingest/a", "/v1/worker/session", "/hls/a/master.m3u8"} {
+			expected := []int{0, 400}
+			if address == listen.HTTP && (path == "/healthz" || path == "/readyz") { // A load balancer's checks need no handshake.
+				expected = []int{200}
+			}
+			assert.Contains(t, expected, c.client.send(t.Context(), request{url: "http://" + address + path, token: c.AdminToken}).status, "plaintext on %s%s", address, path)
+		}
 	}
 	getWithSecret := func(path, value string) response {
 		return c.client.send(t.Context(), request{url: server.ViewerURL + path, token: c.AdminToken, headers: map[string]string{"Sparecast-Origin-Secret": value}})

@@ -89,6 +89,7 @@ func TestVideo(t *testing.T) {
 	for index, channel := range channels {
 		checks.Go(func() {
 			c := &videoChecker{channelChecker: &channelChecker{channelHistory: &channel.history, history: h}, t: t, bodies: channel.bodies, source: videoSources[index]}
+			c.hasRecoveryPoints = strings.Contains(c.source.arguments, "open-gop=1")
 			c.checkViews()
 			c.checkListingTimes()
 			c.checkFrames()

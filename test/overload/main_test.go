@@ -1,5 +1,5 @@
 // Package overload saturates the network, the disks, the cores or the memory of real server processes
-// under load. The tests need root, cgroup v1 and four idle cores, and run only with -overload: see
+// under load. The tests need root, cgroup v1 and eight idle cores, and run only with -overload: see
 // 'make test-overload'.
 package overload
 
