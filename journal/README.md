@@ -165,3 +165,4 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [saturated-histories](saturated-histories.md): whether a saturated cluster loses or changes what it has listed
 - [endurance](endurance.md): the servers' resources while channels and workers are replaced
 - [runs-since-0.4.0](runs-since-0.4.0.md): the independent tests, leads and suites of the fixes since that release
+- [regression-scripts](regression-scripts.md): the scripts of earlier bugs, rerun before release 0.5.0
