@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func (s *Service) selectRecentSegments(id channel.ID, reply recording.Reply, isS
 }
 
 // saveSelection stores the files of a selection, and makes the clip item ready with them. validate runs once the catalog has that, still hidden.
-func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selected *selection, validate func() error) error {
+func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selected *selection, validate func() error) (err error) {
 	_, size := selected.sumEntries()
 	queueCtx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
@@ -78,12 +79,18 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 	item.WrittenAt = s.options.Clock.Read(ctx).Latest
 	if err := s.catalog.CreateItem(ctx, *item); err != nil {
 		return err
-	} else if err := s.storage.pinMarker(ctx); err != nil {
+	}
+	stopRenewal := s.renewClipLease(ctx, item.ID)
+	defer func() {
+		if stopRenewal(); err != nil {
+			s.abortClips(ctx, item.ID)
+		}
+	}()
+	if err := s.storage.pinMarker(ctx); err != nil {
 		return err
 	} else if err := validate(); err != nil {
 		return err
 	}
-	var err error
 	if item.HasMP4, err = s.copyFiles(ctx, item, selected); err != nil {
 		return err
 	}
@@ -95,13 +102,17 @@ func (s *Service) saveSelection(ctx context.Context, item *catalog.Item, selecte
 		return err
 	}
 	item.State, item.Pages = catalog.StateReady, []recording.PageRef{page}
+	isAborted := true
 	err = s.catalog.EditItems(ctx, catalog.NewItemEdit(func(stored *catalog.Item) bool {
-		isWriting := stored.State == catalog.StateWriting
+		isWriting := stored.State == catalog.StateWriting && stored.DeletedAt == 0
+		isAborted = !isWriting && stored.State != catalog.StateReady
 		stored.State, stored.Pages, stored.HasMP4, stored.FirstSequence, stored.Date = item.State, item.Pages, item.HasMP4, item.FirstSequence, item.Date
 		return isWriting
 	}), item.ID)
 	if err != nil {
 		return err
+	} else if isAborted {
+		return cmp.Or(validate(), fmt.Errorf("clip %s was deleted before it was ready; retry", item.ID))
 	}
 	s.metrics.completed[item.Kind].Inc()
 	return s.catalog.Confirm(ctx)

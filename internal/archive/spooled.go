@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
@@ -24,10 +25,19 @@ type spoolSweep struct {
 	*Service
 	// knownIDs are the items with local copies that this process has found in the catalog. Its metadata store
 	// never loses a commit that it has seen, so one that is absent later was purged.
-	knownIDs map[recording.ID]bool
+	knownIDs   map[recording.ID]bool
+	clipLeases map[recording.ID]clipLease
 }
 
-// listPendingCopies removes the copies of purged items, and returns those of the others. It keeps and reports a copy
+// isObsoleteFile reports whether item can never again need its file key.
+func isObsoleteFile(item *catalog.Item, key string) bool {
+	if item.Kind == catalog.KindEvidence && item.State == catalog.StateReady && !item.IsInherited() && strings.Contains(path.Base(key), ".mp4") {
+		return !item.HasMP4 || !strings.HasPrefix(key, formatMP4Key(item)) // It is from an attempt that has failed.
+	}
+	return item.State == catalog.StatePurging || isIncompleteClip(item) && item.DeletedAt != 0
+}
+
+// listPendingCopies removes the copies of purged items and failed attempts, and returns the others. It keeps and reports a copy
 // whose item it has never seen: the metadata may have been lost, and a restore may bring the item back.
 func (s *spoolSweep) listPendingCopies(ctx context.Context) (pending []spool.LocalCopy) {
 	// An item precedes its files, so the confirmed catalog has that of each listed copy, unless it has lost it.
@@ -35,7 +45,7 @@ func (s *spoolSweep) listPendingCopies(ctx context.Context) (pending []spool.Loc
 	if len(copies) > 0 && s.catalog.Confirm(ctx) != nil {
 		return nil
 	}
-	knownIDs, unknownDirectories := map[recording.ID]bool{}, map[string]bool{}
+	knownIDs, unknownDirectories, clips := map[recording.ID]bool{}, map[string]bool{}, map[recording.ID]*catalog.Item{}
 	for _, local := range copies {
 		var id recording.ID
 		_ = id.UnmarshalText([]byte(path.Base(path.Dir(local.Key)))) // No item has ID 0.
@@ -43,13 +53,16 @@ func (s *spoolSweep) listPendingCopies(ctx context.Context) (pending []spool.Loc
 		switch knownIDs[id] = knownIDs[id] || s.knownIDs[id] || item != nil; {
 		case !knownIDs[id]:
 			unknownDirectories[path.Dir(local.Key)] = true
-		case item == nil || item.State == catalog.StatePurging:
+		case item == nil || isObsoleteFile(item, local.Key):
 			_ = s.options.Spool.RemoveLocal(local.Key) // The next start reports a file that remains.
 		default:
-			pending = append(pending, local)
+			if pending = append(pending, local); isIncompleteClip(item) {
+				clips[id] = item
+			}
 		}
 	}
 	s.knownIDs = knownIDs
+	s.expireClipLeases(ctx, clips)
 	s.storage.unknownDirectories.Store(new(slices.Sorted(maps.Keys(unknownDirectories))[:min(len(unknownDirectories), maxReportedDirectories)]))
 	return pending
 }
