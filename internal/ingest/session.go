@@ -293,6 +293,9 @@ func (s *session) DeclareAudio(config aac.AudioConfig, trackCount int) {
 	s.segmenter.DeclareAudio(config, trackCount)
 }
 
+// NeedsEveryKeyframe implements mpegts.KeyframePlanner.
+func (s *session) NeedsEveryKeyframe() bool { return s.segmenter.NeedsEveryKeyframe() }
+
 // watchPublisher returns when reading must stop.
 func (s *session) watchPublisher() {
 	ticker := time.NewTicker(checkInterval)

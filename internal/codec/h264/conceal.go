@@ -23,6 +23,9 @@ const (
 //
 // The zero value is ready for use.
 type Concealer struct {
+	// NeedsEveryKeyframe, if set, is asked at a damaged IDR picture whether even two short GOPs must not be joined.
+	NeedsEveryKeyframe func() bool
+
 	parser PictureParser
 	// isTracking is set while held has the decoder's reference frames, oldest first.
 	isTracking bool
@@ -97,7 +100,8 @@ func (c *Concealer) Conceal(frame media.Sample, isDamaged bool) media.Sample {
 	case !picture.IsIDR || c.parser.previous.isField || picture.ExtendsFrame():
 	case !isDamaged:
 		c.lastIDR.readUnits(frame.Data, picture.lsb)
-	case c.isTracking && exceedsSegment:
+	case !c.isTracking || c.inputNumber == 0: // Successive IDR pictures must differ in idr_pic_id.
+	case exceedsSegment || c.NeedsEveryKeyframe != nil && c.NeedsEveryKeyframe():
 		if data := c.lastIDR.replaceSlices(frame.Data, picture.lsb); data != nil {
 			frame.Data, isDamaged = data, false
 		}

@@ -125,6 +125,12 @@ func (s *Segmenter) canStartParts(first *queuedFrame) bool {
 		s.options.OnPart != nil && first.IsKeyframe && gops.distrustTicks == 0 && !gops.isSparse && (s.options.NeedsParts == nil || s.options.NeedsParts())
 }
 
+// NeedsEveryKeyframe implements mpegts.KeyframePlanner. A segment with parts cannot end at a keyframe that it has passed.
+func (s *Segmenter) NeedsEveryKeyframe() bool {
+	open := s.getOpenFrames()
+	return len(open) > 0 && open[0].role != startsSegment
+}
+
 // startParts takes the first open frame.
 func (s *Segmenter) startParts(first *queuedFrame) {
 	first.role, s.parts.endDTS, s.parts.firstPicture = startsFirstPart, first.DTS+maxSegmentTicks, first.picture

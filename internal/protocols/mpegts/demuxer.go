@@ -62,10 +62,20 @@ func NewDemuxer(writer media.SampleWriter) *Demuxer {
 	return demuxer
 }
 
+// KeyframePlanner is a SampleWriter that may rely on a keyframe before it has arrived.
+type KeyframePlanner interface {
+	media.SampleWriter
+	// NeedsEveryKeyframe reports whether a damaged keyframe must be replaced by another keyframe.
+	NeedsEveryKeyframe() bool
+}
+
 // NewLiveDemuxer is NewDemuxer for a publisher's stream, whose video it keeps valid after lost packets.
 func NewLiveDemuxer(writer media.SampleWriter) *Demuxer {
 	demuxer := NewDemuxer(writer)
 	demuxer.video.concealer = new(h264.Concealer)
+	if planner, isPlanner := writer.(KeyframePlanner); isPlanner {
+		demuxer.video.concealer.NeedsEveryKeyframe = planner.NeedsEveryKeyframe
+	}
 	return demuxer
 }
 
