@@ -29,7 +29,7 @@ Each failed alone on 589f46ae, and all but the last had run and failed on 0817ff
 | [A death during a planned restart](bugs/old-disk-defeats-proof.md) | Three members need `server recover`. | Known issue |
 | [A drain beside full spools](bugs/drain-fills-other-spools.md), two scripts | The drain fails with its remedies. The spools return to their former usage, and later bans keep their evidence. | Known issue |
 | [The origin secret on the workers' port](bugs/origin-secret-on-worker-port.md) | Public video plays on `listen.http`; `/metrics` gets 403. With `allow_direct_playback=false` the script passes. | Documented default |
-| [Ended channels' load](bugs/ended-channels-load-servers.md) | Admission's mean CPU usage is 0.187, 36 s after 120,000 broadcasts; the limit is 0.178. No source was late, but the slowest took 4.1 s through the pause, against 2.0 s on b0751df0 with idle cores. | The same miss as on b0751df0 |
+| [Ended channels' load](bugs/ended-channels-load-servers.md) | In two runs, admission's mean CPU usage was 0.187 and 0.210, 36 s after 120,000 broadcasts; the limit is 0.178. No source was late; the slowest took 4.1 and 2.3 s through the pause. b0751df0 had 0.187 and 2.0 s. | Known issue |
 
 ## Failed first, and passed later
 
