@@ -16,6 +16,7 @@ The registry records the ranges of revisions in which a channel was signed, and 
 
 **Live objects** need a token below the last period's end. A rendition is written up to a deadline after its source, so it now takes its source's revision; it expired with that source anyway.
 Playlists stay the same for all viewers, and list the signed segments, which answer 403. A player that starts three segments from the end thus starts up to 12 s after the change.
+The same holds for a public broadcast that continues the playlists of a signed one, at a reconnect or in `RENDITION/filled.m3u8`.
 
 **Items** need a token if their range overlaps a period. It starts at the revision of the first source or its preroll, or at the window's ID for an item of format 4, and ends at the last write of the item's key. Both bounds err toward signed.
 The first source with a public preroll starts a new recording, so the public part can be rewound and clipped. Below format 5 the whole broadcast's recording stays signed.
