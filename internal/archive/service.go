@@ -80,6 +80,8 @@ type Options struct {
 	GetRetention func() time.Duration
 	// GetLiveRetention returns the setting retention, which is how far back a ban reaches.
 	GetLiveRetention func() time.Duration
+	// GetOldestCheckpoint is shard.Manager.GetOldestCheckpoint.
+	GetOldestCheckpoint func() (revision int64, exists bool)
 	// MaxUploadBytes bounds the sources of the segments that are being uploaded, for recordings and again for evidence. MaxClipBytes bounds
 	// those of the clips that are being cut, and so of one clip.
 	MaxUploadBytes, MaxClipBytes int64
@@ -156,5 +158,6 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.runSpoolUploads(ctx) })
 	group.Go(func() { s.options.Spool.RunRepair(ctx, s.storage.mayLack) })
 	group.Go(func() { s.runPurges(ctx) })
+	group.Go(func() { s.runEarlierBans(ctx) })
 	group.Wait()
 }

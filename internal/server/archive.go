@@ -22,8 +22,9 @@ const (
 
 func (s *server) buildArchive() (err error) {
 	options := archive.Options{
-		GetRetention:     func() time.Duration { return time.Duration(s.getSettings().Archive.RetentionDays) * day },
-		GetLiveRetention: func() time.Duration { return s.getSettings().Retention },
+		GetRetention:        func() time.Duration { return time.Duration(s.getSettings().Archive.RetentionDays) * day },
+		GetLiveRetention:    func() time.Duration { return s.getSettings().Retention },
+		GetOldestCheckpoint: s.shards.GetOldestCheckpoint,
 		// An MP4 file is built from a copy of the source, so clips take at most half of the heap.
 		MaxUploadBytes: s.capacity.bufferBytes / 8, MaxClipBytes: min(maxClipBytes, s.capacity.heapBytes/4),
 		MaxExportBytes: min(s.capacity.heapBytes, s.capacity.bufferBytes) / 8, IsSaturated: s.isSaturated,

@@ -85,6 +85,12 @@ func (m *Manager) getRevisionAt(age time.Duration) int64 {
 	return max(m.options.Membership.GetRevisionAt(age), m.history.findCheckpoint(m.options.Now()-age).revision)
 }
 
+// GetOldestCheckpoint returns a revision that is about as old as the retention with which it was stored, or as the cluster.
+func (m *Manager) GetOldestCheckpoint() (revision int64, exists bool) {
+	oldest, exists := m.history.findOldestCheckpoint()
+	return oldest.revision, exists
+}
+
 // loadHistory changes only an empty history, and fails only if the store does.
 func (m *Manager) loadHistory(ctx context.Context) error {
 	entry, _, err := m.options.Store.Get(ctx, historyKey)
