@@ -52,13 +52,14 @@ func TestBalancerPassesOnTheCloseOfAnAbandonedTakeover(t *testing.T) {
 			isClosed <- false
 		}
 	}, func(t *testing.T, dial func() net.Conn, body []byte) {
-		for _, header := range []string{httpapi.StartRevisionHeader + ": 7\r\n", ""} {
+		for _, test := range [][2]string{{"true", httpapi.StartRevisionHeader + ": 7\r\n"}, {"true", ""}, {"True", ""}, {"1", ""}, {"T", ""}} {
+			value, header := test[0], test[1]
 			connection := dial()
-			_, err := fmt.Fprintf(connection, "PUT /v1/ingest/news/next/0?takeover=true HTTP/1.1\r\nHost: test\r\n%sContent-Length: %d\r\n\r\n%s", header, len(body), body)
+			_, err := fmt.Fprintf(connection, "PUT /v1/ingest/news/next/0?takeover=%s HTTP/1.1\r\nHost: test\r\n%sContent-Length: %d\r\n\r\n%s", value, header, len(body), body)
 			require.NoError(t, err)
 			<-isReceived
 			require.NoError(t, connection.Close())
-			require.True(t, <-isClosed, header)
+			require.True(t, <-isClosed, "takeover=%s %s", value, header)
 		}
 	})
 }
