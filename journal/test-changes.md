@@ -662,3 +662,8 @@ The first whole audit of this release failed on three rules that the product had
 | No plaintext request for `/healthz` is answered. | `listen.http` answers a load balancer's checks without TLS. | Those two routes answer there. Six other routes answer on no listener, even with an admin token. |
 | A fallback with a preroll is named `A~B.ts`. | Since 0.4.0 it is `idr.A~B.ts`. Earlier audits had no such gap. | The prefix is required with a preroll, and is otherwise allowed only for the source with open GOPs. |
 | The durations add up to the frames. | The last segment covers sound that follows its last frame: 2.421 s for 144 frames. | A longer last segment must end within 1 ms of its sound. |
+
+## A recovery after a long GOP
+
+`TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast` required the source in place of renditions for segments that need a preroll, which is [undecodable](bugs/recovery-splits-ended-recording.md).
+It now has independent segments. `TestCompletedRecordingHasNoFileOfAnUnfinishedRendition` keeps its check of fallbacks with files of their own.

@@ -8,6 +8,9 @@
 
 **Fix.** If the log has the broadcast's end, it determines all sources, and only renditions can differ. The recording takes the remaining segments at once, with the renditions that are committed.
 
-**Cost.** The source stands in for the others, in the last 8 s at most, even if they are published later. In a long GOP it has no preroll there.
+**Cost.** The source stands in for the others, in the last 8 s at most, even if they are published later.
+
+**Long GOPs.** The first fix, never released, also did that for segments that need a preroll. An independent test of the operator's tools, by a model, found 101 of 720 frames undecodable in every listed playlist.
+Such a broadcast now gets two recordings, as a live one does, which loses nothing. `TestRecoveryKeepsThePrerollOfAnEndedBroadcast` shows it.
 
 **Test.** `TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast`.

@@ -24,7 +24,7 @@ const (
 	ChangeBan              ChangeKind = 8  // Bans windows, and starts the evidence that consists of segments.
 	ChangeLost             ChangeKind = 9  // Turns the pending segments before Sequence into a run of lost ones.
 	changeForget           ChangeKind = 10 // Removes the segments before Sequence from the history.
-	changeSplit            ChangeKind = 11 // Ends a recording after its complete segments. The recording nextID gets its others, unless the broadcast has ended.
+	changeSplit            ChangeKind = 11 // Ends a recording after its complete segments. The recording nextID gets its others, unless completeRecording applies.
 )
 
 // Change is the payload of a record of timeline.KindRecording. It holds whatever it takes from the history, because

@@ -244,7 +244,7 @@ func (l *Log) splitRecording(c *timeline.Channel, r *Recording, nextID ID) {
 	if sequence == r.FirstSequence {
 		r.ID, r.FormerIDs = nextID, append(slices.Clip(r.FormerIDs), id)
 		return
-	} else if !c.IsLive() {
+	} else if !c.IsLive() && !hasDependentSegment(c, sequence) {
 		completeRecording(c, r)
 		return
 	}
@@ -254,6 +254,16 @@ func (l *Log) splitRecording(c *timeline.Channel, r *Recording, nextID ID) {
 			next.FormerIDs = []ID{id}
 		}
 	}
+}
+
+// hasDependentSegment reports whether the source cannot stand in for a rendition in some segment from firstSequence on.
+func hasDependentSegment(c *timeline.Channel, firstSequence int64) bool {
+	for sequence := firstSequence; sequence < c.GetNextSequence(); sequence++ {
+		if info := c.GetSourceInfo(sequence); info.Dependent || info.Recovers {
+			return true
+		}
+	}
+	return false
 }
 
 // completeRecording gives r the incomplete segments of an ended broadcast, without the files that the log does not

@@ -174,18 +174,52 @@ func TestEachRecordedSegmentIsInOneRecording(t *testing.T) {
 	})
 }
 
-func TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast(t *testing.T) {
+// newOwnerAfterAnEnd has a recording whose last two segments are incomplete. With isDependent, the fallback of a gap has a file of its own.
+func newOwnerAfterAnEnd(t *testing.T, isDependent bool) *owner {
 	o := newOwner(t)
 	o.saveSegment()
-	o.isDependent = true // The fallback of a gap then has a file of its own.
+	o.isDependent = isDependent
 	o.wait(10 * time.Second)
 	o.duration = time.Second
 	o.saveSegment()
 	o.saveSegment()
 	o.endBroadcast()
-	before := *o.log.FindRecording(0)
-	require.EqualValues(t, 1, before.GetNextSequence(), "the last two segments must be incomplete")
+	require.EqualValues(t, 1, o.log.FindRecording(0).GetNextSequence(), "the last two segments must be incomplete")
+	return o
+}
 
+func TestRecoveryKeepsThePrerollOfAnEndedBroadcast(t *testing.T) {
+	o := newOwnerAfterAnEnd(t, true)
+	o.commit(nil, o.log.ProposeSplits(func() ID { return 1 << 32 })...)
+	o.takeOver()
+	o.wait(time.Minute)
+	var segments []Segment
+	for _, r := range o.log.ListRecordings() {
+		segments = append(segments, r.Pending...)
+	}
+	require.Len(t, segments, 3)
+	for _, segment := range segments[1:] {
+		for _, track := range segment.Tracks[1:] {
+			require.NotEqual(t, media.SourceName, track.Supplier, "the source cannot be decoded without its preroll")
+		}
+	}
+}
+
+func TestCompletedRecordingHasNoFileOfAnUnfinishedRendition(t *testing.T) {
+	o := newOwnerAfterAnEnd(t, true)
+	r := o.log.FindRecording(0)
+	completeRecording(o.timeline, r)
+	require.Len(t, r.Pending, 3)
+	for _, segment := range r.Pending[1:] {
+		for _, track := range segment.Tracks {
+			require.Equal(t, media.SourceName, track.Supplier, "the archive may have other bytes under the key of %s", track.Name)
+		}
+	}
+}
+
+func TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast(t *testing.T) {
+	o := newOwnerAfterAnEnd(t, false)
+	before := *o.log.FindRecording(0)
 	o.commit(nil, o.log.ProposeSplits(func() ID { return 1 << 32 })...)
 	o.takeOver()
 	o.wait(time.Minute)
