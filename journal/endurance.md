@@ -23,4 +23,20 @@ Memory and CPU time are level, and disk use from minute 13 on. The first server'
 
 **The run is valid, and failed:** 11,101 violations, stalls, and a `capacity_share` of 0.82. The servers used 86 to 98% of their cores, far above what admission allows, and one counted as slow 17 times.
 All violations were of lateness, except eight of the shed order and one part that got 404 after 22.5 s, before 760868bb made parts stay longer. They came in a few bursts, which were not traced one by one.
-A run with enough cores for the servers is still owed.
+
+## Eight minutes with enough cores
+
+The same with `--duration 8m`, 16 vCPUs for the servers and 16 for the load tool, alternately with release 0.4.0 on a VM without other work. Each run had 339,000 source segments.
+**All six are valid and passed,** with no violation, stall or gap in 160p30, and a `capacity_share` of 1.00. The figures are sums over the servers, in minutes 3 to 7.
+
+| Commit | Cores | Resident memory, MiB | Disk, MiB | Slowest source, s | The vCPUs' wait for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| e2371330 | 5.7 to 6.1 | 5,615 to 5,774 | 10,997 to 11,061 | 0.34 | 8 |
+| 4324bb6e | 4.9 to 5.1 | 6,132 to 6,342 | 11,462 to 11,577 | 0.52 | 4 |
+| e2371330 | 8.6 to 9.0 | 5,791 to 6,000 | 11,058 to 11,171 | 1.25 | 1,948 |
+| 4324bb6e | 7.1 to 7.9 | 6,191 to 6,522 | 11,511 to 11,572 | 1.30 | 1,225 |
+| e2371330 | 7.7 to 9.1 | 5,714 to 5,936 | 11,052 to 11,164 | 1.34 | 841 |
+| 4324bb6e | 7.0 to 7.5 | 6,283 to 6,536 | 11,510 to 11,589 | 0.78 | 543 |
+
+So the load needs up to 7.9 vCPUs on a busy host, which explains the failure on eight. Resident memory still rose by 3 to 5% in these five minutes, in both releases.
+The new code has a tenth more memory, and 69,000 goroutines instead of 45,000. **No run of thirty minutes had enough cores.**

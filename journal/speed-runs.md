@@ -21,6 +21,13 @@ The last six rows alternated. Release 0.4.0 collapsed in two runs of four, and w
 
 The viewers' median delay was 14.05 s in all six.
 
+Three more alternating pairs compared the release's code, with 14 vCPUs for the servers. None had a violation or a stall.
+
+| Commit | `capacity_share` | Gaps in 160p30 | Server CPU time per segment, ms | Largest server, MB |
+| --- | --- | --- | --- | --- |
+| e2371330 | 0.688, 0.632, 0.522 | 98, 99, 111 | 6.37, 6.98, 6.61 | 1,610, 1,606, 1,581 |
+| d3acf9cb | **0.973, 0.972, 0.971** | 0, 0, 0 | 5.44, 5.92, 5.61 | 1,742, 1,741, 1,729 |
+
 ## Generated seeds
 
 | Seed | Commit | Result |
