@@ -488,6 +488,7 @@ paths:
                 type: object
                 properties:
                   end_ticks: {type: integer, description: The 33-bit video DTS after the newest segment. Absent if the channel is offline.}
+                  pts_delay: {type: integer, description: "The ticks by which the pictures and the audio end after `end_ticks`. Absent if unknown."}
                   video_only: {type: boolean, description: "True if the playlists are live and have no audio track, else absent. Most players stop where a track appears."}
                   accepts_parts: {type: boolean, description: A new broadcast would have low latency.}
                   has_parts: {type: boolean, description: "The playlists are live and have parts. Viewers stall unless every further segment has them."}

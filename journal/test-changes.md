@@ -627,7 +627,7 @@ The model of a takeover's grace in `successor_test.go` also calls `recoverListin
 
 ## A stopped server's spool
 
-`TestDrainLeavesRoomForNewFiles` no longer requires room for new files after the draining server has stopped. That left files with one copy, and `TestRepairAfterAnIncompleteDrainUsesTheWholeQuota` requires the opposite. No second reader has seen this, the change of `grantTakeoverGrace`, or the second reader's own tests.
+`TestDrainLeavesRoomForNewFiles` no longer requires room for new files after the draining server has stopped. That left files with one copy, and `TestRepairAfterAnIncompleteDrainUsesTheWholeQuota` requires the opposite.
 
 ## An SRT stream that waits
 
@@ -635,7 +635,7 @@ The expected failure `TestSRTStreamIsReadHoweverLongItWaits` required a queue wi
 
 ## Channels in one restore
 
-The expected failure `TestBatchesOfChannelsAreBounded` required batches of channels, which [were rejected](bugs/large-backup-cannot-be-restored.md). `TestLimitOfARestoreGrowsWithTheMemory` replaces it. No second reader has seen this.
+The expected failure `TestBatchesOfChannelsAreBounded` required batches of channels, which [were rejected](bugs/large-backup-cannot-be-restored.md). `TestLimitOfARestoreGrowsWithTheMemory` replaces it.
 
 ## The rank of whole jobs
 
@@ -647,7 +647,7 @@ The expected failure `TestNumberedSegmentGetsSilenceForALostAudioFrame` required
 
 ## A takeover that does not wait
 
-`TestTakeoverOverHTTPNeedNotWaitForTheAnswer` sends its bodies in chunks, as FFmpeg does. With `Content-Length`, an index 0 now [needs its client](bugs/abandoned-takeover-evicts.md#without-a-start-revision). No second reader has seen this.
+`TestTakeoverOverHTTPNeedNotWaitForTheAnswer` sends its bodies in chunks, as FFmpeg does. With `Content-Length`, an index 0 now [needs its client](bugs/abandoned-takeover-evicts.md#without-a-start-revision).
 
 ## The PTS delay
 
@@ -667,3 +667,31 @@ The first whole audit of this release failed on three rules that the product had
 
 `TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast` required the source in place of renditions for segments that need a preroll, which is [undecodable](bugs/recovery-splits-ended-recording.md).
 It now has independent segments. `TestCompletedRecordingHasNoFileOfAnUnfinishedRendition` keeps its check of fallbacks with files of their own.
+
+## The second reading for release 0.5.0
+
+A model that wrote none of them read every changed line of the existing tests after 0817ff25, and the entries above from "Listing times after a takeover" on. It judged from the diffs, and ran neither the audit nor the overload suite. Nobody else has read its own tests.
+
+| Test | Verdict |
+| --- | --- |
+| `make test-overload` asks for eight cores instead of four. | **Weaker, and stays.** `TestFloodedServersRecoverFromCPUStarvation` failed 2 of 2 runs on four cores, with sources 20 s late until the end, and passed 2 of 2 on eight. On four, the load tool shares the servers' cores, so their shortage may outlast the loops. Nobody has measured that, and it passed on five with 0.4 s to spare. The test's former known issue is [back for shared cores](bugs/cpu-starvation.md). |
+| The audit's plaintext rule | **Weaker by contract** for two routes of one listener, as the changelog says. It is stricter for the other six routes. |
+| The audit's names of fallbacks | As strict. The old rule refused what release 0.4.0 lists. Three self-check cases became five, and a missing prefix is a violation. |
+| The audit's count of frames | **Slightly weaker, and stays.** The old rule refused a valid last segment. The new one would also accept the loss of a broadcast's very last frames after their duration was taken, if its sound ends with them. Only the encoder's own count could tell. Other segments and all renditions are checked as before. |
+| `TestTakeoverOverHTTPNeedNotWaitForTheAnswer` | **Weaker by contract,** with an upgrade step. Its former index 0 must now be refused, which `TestTakeoverLapsesWhenItsClientLeavesBehindAnUnreadBody` checks. Its former posted case was still valid, and is restored. |
+| `TestDrainLeavesRoomForNewFiles` | **Narrower, and right.** A full quota cannot hold both the second copies of confirmed files and new ones, and the copies come first. The README lists the drain that fails. |
+| `TestSRTStreamIsReadHoweverLongItWaits` | Rightly replaced. The new tests compare every byte, and the changelog names the disconnection. |
+| `TestBatchesOfChannelsAreBounded` | Rightly replaced, since it prescribed a design. The new test only announces a large body, so no test restores over 128 MiB, or checks that a server passes `MaxRestoreBytes`. |
+| `TestNumberedSegmentGetsSilenceForALostAudioFrame` | Stricter. But its README row was deleted although three cases remain. The row is back, with an expected failure. |
+| The former expected failures of quarantines, ranks, rehearsals and exports | The same inputs, and the same or more assertions |
+| `TestAudioHasNoStepAtAReconnect`, `TestProbeDescribesSegment`, `shedding/line_test.go`, `marks_test.go`, the abandoned takeovers of `ingest`, `test/edge` and `test/virtual` | Stricter |
+| The ingest harness accepts `AlternateChecksum`. | As strict. It follows the owner, which `TestRetryInAnotherFormatVersionIsADuplicate` checks. |
+| `TestEvictionReplacesOnlyAnAbsentMember` | As strict. It read a nil leader before. |
+| A virtual server sets no heap limit. | As strict. The limit belonged to the test process, and `make test-overload` checks a real server's. |
+| `grantTakeoverGrace` | As strict for the rest of the state. It calls the product's `recoverListingTimes`, so this comparison cannot judge that function. |
+| The players' `findFreeAddress` | As strict. It only refuses a port that it has returned. |
+| The former reader's six tests | Each asserts what its name says. |
+
+[Guarantees](../docs/guarantees.md) and the README's promises are no weaker than in release 0.4.0. The sentences that they lost were limits, and those that still apply are known issues.
+
+Three more fixes left a part of their bug without a row or a test: [concealed keyframes](bugs/concealed-keyframe-joins-gops.md), [joined files](bugs/joined-files-lose-intact-frames.md) and [seals](bugs/standby-seals-without-taking-over.md). Each now has both. The two existing tests of the first two only moved their bodies into functions.

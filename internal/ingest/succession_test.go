@@ -192,16 +192,19 @@ func TestNumberedTakeoverThatIsRefusedMakesNoStreamYield(t *testing.T) {
 // FFmpeg sends chunks, and closes the connection after its last byte.
 func TestTakeoverOverHTTPNeedNotWaitForTheAnswer(t *testing.T) {
 	t.Parallel()
-	for _, target := range []string{"POST /v1/ingest/arena", "PUT /v1/ingest/arena/second/0"} {
+	const sized, chunked = "Content-Length: %d\r\n\r\n%s", "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"
+	for _, test := range []struct{ target, bodyFormat string }{
+		{"POST /v1/ingest/arena", sized}, {"POST /v1/ingest/arena", chunked}, {"PUT /v1/ingest/arena/second/0", chunked},
+	} {
 		server := startServer(t, useOwner(t))
 		require.Regexp(t, "^201 ", server.request(t, "PUT", "arena/first/0", streamKey, "", mpegtstest.NewSegment(t, 0, 10)))
 		conn, err := net.Dial("tcp", strings.TrimPrefix(server.httpURL, "http://"))
 		require.NoError(t, err)
 		body, startTime := mpegtstest.NewSegment(t, 1, 10), time.Now()
-		_, err = fmt.Fprintf(conn, "%s?takeover=true HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", target, streamKey, len(body), body)
+		_, err = fmt.Fprintf(conn, "%s?takeover=true HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n"+test.bodyFormat, test.target, streamKey, len(body), body)
 		require.NoError(t, err)
 		conn.Close()
 		server.waitForState(t, "the takeover is saved", func(state backendState) bool { return len(state.saved) == 2 })
-		require.True(t, server.getState().saved[1].IsTakeover, "%s, after %v", target, time.Since(startTime))
+		require.True(t, server.getState().saved[1].IsTakeover, "%q, after %v", test, time.Since(startTime))
 	}
 }

@@ -172,6 +172,16 @@ func TestStreamSourceContinuesTheChannelsTimestamps(t *testing.T) {
 	}
 }
 
+func TestStreamSourceContinuesTheChannelsPTSDelay(t *testing.T) {
+	broadcast, _ := newPublisher(t, fakeCluster{"a": {status: http.StatusOK, body: `{"end_ticks":900000,"pts_delay":13200}`}})
+	source, err := broadcast.NewStreamSource(t.Context(), bytes.NewReader(mpegtstest.NewSegment(t, 0, 10)), nil)
+	require.NoError(t, err)
+	segment, err := source.ReadSegment()
+	require.NoError(t, err)
+	first := mpegtstest.ReadFrames(t, segment.Data).Video[0]
+	require.EqualValues(t, 13200, first.PTS-first.DTS)
+}
+
 func TestStreamSourceLoopsWithADiscontinuity(t *testing.T) {
 	data := mpegtstest.NewSegment(t, 0, 10)
 	file := bytes.NewReader(data)

@@ -24,7 +24,7 @@
   A retry must not get 409 while the version rises, so a server computes both forms, and the owner accepts the checksum of either. That costs one more copy of such a segment, which also loses its unread tracks, as in any repair.
   With two frames missing from every second segment, Shaka and the native player each stalled for about 7 s of 17 s before the fix, and not at all after it (one run each).
 - **Open.** A frame that is lost exactly between two numbered segments, or in parts that `push` did not cut, gets no silence. Parts are listed before their segment is complete.
-  A standby whose B-frames differ from its predecessor's still makes a step, since its segments are cut before its turn and only shifted.
+  A standby whose B-frames differ from its predecessor's still makes a step, since its segments are cut before its turn and only shifted. The expected failure `TestAudioFramesThatAreLostBetweenNumberedSegmentsGetSilence` shows the first case.
 - **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestLostAudioFramesLeaveNoStep`, `TestNumberedSegmentGetsSilenceForALostAudioFrame`, `TestOnlyLostAudioFramesGetSilence`, `TestRetryInAnotherFormatVersionIsADuplicate`, and the player case above.
 
 ## Another number of B-frames
@@ -34,4 +34,4 @@
 - **Fix.** From format version 5, the log has each segment's PTS delay, and `GET /v1/ingest/CHANNEL` returns the least one as `pts_delay`. A successor with a shorter delay takes on its predecessor's. One with a longer delay starts its audio where the predecessor's has ended.
 - **Failed.** Cutting only the audio of a successor with a shorter delay removed the step, but Shaka still froze at both such joins, where the pictures overlapped.
 - **Cost.** Two or three bytes per segment in the log, and up to 0.25 s of delay for such a successor.
-- **Tests.** `TestAudioHasNoStepAtAReconnect` and `TestDescriptionHasTheLeastPTSDelayOfTheNewestBroadcast`.
+- **Tests.** `TestAudioHasNoStepAtAReconnect`, `TestDescriptionHasTheLeastPTSDelayOfTheNewestBroadcast`, `TestStreamsContinueThePTSDelayOfANumberedSegment` and `TestStreamSourceContinuesTheChannelsPTSDelay`.

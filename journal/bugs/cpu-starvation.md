@@ -71,4 +71,6 @@ In the last run on ten cores, about 30 slow verdicts went round the saturated se
 Sources that were saved 8 s or more after the loops took up to 2.2 and 5.9 s with ten cores, and 7.6 s where the load tool shared five with the servers. Before, they took 12 to 25 s in each of four runs.
 During the loops a server has a seventh of a core, in which not even the sources fit, so those are still late. A mass start on shared cores is still admitted by estimates.
 
+**Open.** Where the load tool shared four cores with the three servers, sources were 20 s late until the end of the test, 28 s after the loops, in 2 of 2 runs. On eight cores, 2 of 2 passed. Nobody has measured whether the servers then had enough CPU time for their sources.
+
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`, and `TestFloodedServersRecoverFromCPUStarvation` in `make test-overload`.

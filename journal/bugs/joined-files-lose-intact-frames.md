@@ -7,4 +7,4 @@
 - **Failed.** Taking every skip of both counters for a join let real losses of 7 packets through, in seven cases of the tests. At a low bitrate such a loss reaches from one PAT to the next.
 - **What remains.** A frame that fills its last packet exactly (1 in 184) is still replaced if the next file starts inside a GOP without restarting its counters. A loss of that frame's last packets and a PAT gives the same headers.
 - **Cost.** A loss that covers a PAT and ends just before a keyframe's PAT is no longer concealed.
-- **Tests.** `TestJoinedFilesChangeNoLiveFrame` and `TestFrameThatFillsItsLastPacketIsKeptAtAJoin`.
+- **Tests.** `TestJoinedFilesChangeNoLiveFrame` and `TestFrameThatFillsItsLastPacketIsKeptAtAJoin`. The expected failure `TestFrameThatFillsItsLastPacketIsKeptAtAJoinInsideAGOP` shows what remains.

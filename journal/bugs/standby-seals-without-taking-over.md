@@ -6,4 +6,4 @@
 - **Fix.** The segment that has caused the seal keeps its turn. Its request stays first in the channel's queue, so no save of the incumbent comes between them.
 - **Cost.** In that case the standby now takes over, as it does without parts.
 - **What remains.** The decision is not stored. If the owner fails between the two commits, or the rate limit refuses the standby, the incumbent can still repeat its segment.
-- **Test.** `TestFirstSegmentThatHasSealedAnotherKeepsItsTurn`.
+- **Test.** `TestFirstSegmentThatHasSealedAnotherKeepsItsTurn`. The expected failure `TestFirstSegmentThatHasSealedAnotherKeepsItsTurnThroughAChangeOfOwner` shows what remains.

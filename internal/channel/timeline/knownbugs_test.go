@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -138,5 +139,25 @@ func TestWindowKeepsItsMaximumLengthThroughATakeover(t *testing.T) {
 			}
 			require.LessOrEqual(t, len(o.segments), maxWindowLength+1, "the window has %d entries", len(o.segments))
 		}
+	})
+}
+
+// See journal/bugs/standby-seals-without-taking-over.md.
+func TestFirstSegmentThatHasSealedAnotherKeepsItsTurnThroughAChangeOfOwner(t *testing.T) {
+	knownbug.ExpectFailure(t, "the standby has lost its turn", func(t *testing.T) {
+		o := newOwnerWithOpenSegment(t)
+		o.advanceAndSeal(3 * time.Second)
+		o.openStream("b", channel.LatencyLow)
+		first := o.newPartSource("b", 0, 8)
+		_, err := o.upload(first, 4)
+		require.ErrorIs(t, err, ErrSealing)
+		o.advanceAndSeal(commitInterval)
+		require.Nil(t, o.open)
+
+		successor := o.restoreSnapshot()
+		successor.ReportSession(Report{Broadcast: "a", Epoch: successor.GetEpoch("a"), HasSession: true, Activity: ActivitySending}, successor.now)
+		_, err = successor.upload(first, 4)
+		require.NotErrorIs(t, err, ErrChannelBusy, "the standby has lost its turn")
+		require.NoError(t, err)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 var lossSeedCount = flag.Uint64("loss-seeds", 3, "the number of loss patterns for each encoder setting")
@@ -156,37 +157,74 @@ func TestJoinedFilesChangeNoLiveFrame(t *testing.T) {
 	}
 }
 
-// No stuffing shows that such a frame is complete.
+// requireFullFramesAreKept starts a file after frames that fill their last packet, so no stuffing shows that they are complete.
+func requireFullFramesAreKept(t *testing.T, options string, getCounter func(next byte) byte) {
+	const videoPID, adaptationFlag = 0x100, 0x20
+	input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=96x64:d=120 -c:v libx264 -threads 1 -preset veryfast -bf 0 -sc_threshold 0 -crf 15 -pat_period 0.001 "+options+" -f mpegts -")
+	expected := mpegtstest.ReadFrames(t, input).Video
+	counters, isFull, frameCount, joinCount := map[int]byte{}, false, 0, 0
+	for packet := range slices.Chunk(input, mpegts.PacketSize) {
+		pid := int(packet[1]&0x1f)<<8 | int(packet[2])
+		if pid == 0 && isFull && frameCount%2 == 0 {
+			for other, next := range counters {
+				counters[other] = getCounter(next)
+			}
+			joinCount++
+		}
+		if pid == videoPID && packet[1]&0x40 != 0 {
+			frameCount++
+		}
+		isFull = pid == videoPID && packet[3]&adaptationFlag == 0
+		packet[3], counters[pid] = packet[3]&0xf0|counters[pid]&0x0f, counters[pid]+1
+	}
+	require.Positive(t, joinCount, options)
+	require.True(t, reflect.DeepEqual(expected, readLiveVideo(t, input)), "frames have changed after %d joins, with %s", joinCount, options)
+}
+
+func skipCounter(next byte) byte { return next + 5 }
+
 func TestFrameThatFillsItsLastPacketIsKeptAtAJoin(t *testing.T) {
 	t.Parallel()
-	const videoPID, adaptationFlag = 0x100, 0x20
-	for name, test := range map[string]struct {
-		options    string
-		getCounter func(next byte) byte
-	}{
-		"counters restart":                {"-g 250", func(byte) byte { return 0 }},
-		"counters skip before a keyframe": {"-g 2", func(next byte) byte { return next + 5 }},
-	} {
-		input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:s=96x64:d=120 -c:v libx264 -threads 1 -preset veryfast -bf 0 -sc_threshold 0 -crf 15 -pat_period 0.001 "+test.options+" -f mpegts -")
-		expected := mpegtstest.ReadFrames(t, input).Video
-		counters, isFull, frameCount, joinCount := map[int]byte{}, false, 0, 0
-		for packet := range slices.Chunk(input, mpegts.PacketSize) {
-			pid := int(packet[1]&0x1f)<<8 | int(packet[2])
-			if pid == 0 && isFull && frameCount%2 == 0 {
-				for other, next := range counters {
-					counters[other] = test.getCounter(next)
-				}
-				joinCount++
-			}
-			if pid == videoPID && packet[1]&0x40 != 0 {
-				frameCount++
-			}
-			isFull = pid == videoPID && packet[3]&adaptationFlag == 0
-			packet[3], counters[pid] = packet[3]&0xf0|counters[pid]&0x0f, counters[pid]+1
+	requireFullFramesAreKept(t, "-g 250", func(byte) byte { return 0 })
+	requireFullFramesAreKept(t, "-g 2", skipCounter)
+}
+
+// See journal/bugs/joined-files-lose-intact-frames.md.
+func TestFrameThatFillsItsLastPacketIsKeptAtAJoinInsideAGOP(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "frames have changed", func(t *testing.T) { requireFullFramesAreKept(t, "-g 250", skipCounter) })
+}
+
+// damageKeyframes returns 18 s of input at 10 fps, its live video after a loss in each keyframe of damagedIndexes, and the seconds of the keyframes in that.
+func damageKeyframes(t *testing.T, options string, damagedIndexes ...int) (input []byte, video []media.Sample, keyframeTimes []int) {
+	input = mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=10:s=320x180:d=18 -c:v libx264 -threads 1 -preset veryfast -crf 10 -sc_threshold 0 "+options+" -f mpegts -")
+	var lossy []byte
+	keyframeIndex, packetIndex := -1, 0
+	for packet := range slices.Chunk(input, mpegts.PacketSize) {
+		if packetIndex++; bytes.Contains(packet, []byte("\x00\x00\x01\x67")) {
+			keyframeIndex, packetIndex = keyframeIndex+1, 0
 		}
-		require.Positive(t, joinCount, name)
-		require.True(t, reflect.DeepEqual(expected, readLiveVideo(t, input)), "%s: frames after %d joins", name, joinCount)
+		if !slices.Contains(damagedIndexes, keyframeIndex) || packetIndex < 4 || packetIndex >= 11 {
+			lossy = append(lossy, packet...)
+		}
 	}
+	video = readLiveVideo(t, lossy)
+	for index, frame := range video {
+		if frame.IsKeyframe {
+			keyframeTimes = append(keyframeTimes, index/10)
+		}
+	}
+	return input, video, keyframeTimes
+}
+
+// Ingest disconnects a stream after 15 s without a keyframe. See journal/bugs/concealed-keyframe-joins-gops.md.
+func TestDamagedIDRPictureBeforeALongGOPStaysAKeyframe(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the GOPs were joined", func(t *testing.T) {
+		_, _, keyframeTimes := damageKeyframes(t, "-g 140 -force_key_frames 2", 1)
+		require.Subset(t, keyframeTimes, []int{0, 16})
+		require.Contains(t, keyframeTimes, 2, "the GOPs were joined")
+	})
 }
 
 // See journal/bugs/concealed-keyframe-joins-gops.md.
@@ -202,24 +240,7 @@ func TestDamagedIDRPictureMakesNoGOPLongerThanASegment(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			input := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=10:s=320x180:d=18 -c:v libx264 -threads 1 -preset veryfast -crf 10 -sc_threshold 0 "+test.options+" -f mpegts -")
-			var lossy []byte
-			keyframeIndex, packetIndex := -1, 0
-			for packet := range slices.Chunk(input, mpegts.PacketSize) {
-				if packetIndex++; bytes.Contains(packet, []byte("\x00\x00\x01\x67")) {
-					keyframeIndex, packetIndex = keyframeIndex+1, 0
-				}
-				if !slices.Contains(test.damagedIndexes, keyframeIndex) || packetIndex < 4 || packetIndex >= 11 {
-					lossy = append(lossy, packet...)
-				}
-			}
-			video := readLiveVideo(t, lossy)
-			var keyframeTimes []int
-			for index, frame := range video {
-				if frame.IsKeyframe {
-					keyframeTimes = append(keyframeTimes, index/10)
-				}
-			}
+			input, video, keyframeTimes := damageKeyframes(t, test.options, test.damagedIndexes...)
 			require.Equal(t, test.keyframeTimes, keyframeTimes)
 			output := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
 			expected, actual := mpegtstest.DecodePictures(t, input, "-i -"), mpegtstest.DecodePictures(t, output, "-err_detect explode -i -")
