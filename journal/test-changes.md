@@ -683,6 +683,7 @@ A model that wrote none of them read every changed line of the existing tests af
 | `TestSRTStreamIsReadHoweverLongItWaits` | Rightly replaced. The new tests compare every byte, and the changelog names the disconnection. |
 | `TestBatchesOfChannelsAreBounded` | Rightly replaced, since it prescribed a design. The new test only announces a large body, so no test restores over 128 MiB, or checks that a server passes `MaxRestoreBytes`. |
 | `TestNumberedSegmentGetsSilenceForALostAudioFrame` | Stricter. But its README row was deleted although three cases remain. The row is back, with an expected failure. |
+| `TestRecoveryDoesNotSplitTheRecordingOfAnEndedBroadcast` | As strict. Its former input now has two tests. With long or open GOPs the recording is still split, as the changelog says. |
 | The former expected failures of quarantines, ranks, rehearsals and exports | The same inputs, and the same or more assertions |
 | `TestAudioHasNoStepAtAReconnect`, `TestProbeDescribesSegment`, `shedding/line_test.go`, `marks_test.go`, the abandoned takeovers of `ingest`, `test/edge` and `test/virtual` | Stricter |
 | The ingest harness accepts `AlternateChecksum`. | As strict. It follows the owner, which `TestRetryInAnotherFormatVersionIsADuplicate` checks. |
@@ -695,3 +696,15 @@ A model that wrote none of them read every changed line of the existing tests af
 [Guarantees](../docs/guarantees.md) and the README's promises are no weaker than in release 0.4.0. The sentences that they lost were limits, and those that still apply are known issues.
 
 Three more fixes left a part of their bug without a row or a test: [concealed keyframes](bugs/concealed-keyframe-joins-gops.md), [joined files](bugs/joined-files-lose-intact-frames.md) and [seals](bugs/standby-seals-without-taking-over.md). Each now has both. The two existing tests of the first two only moved their bodies into functions.
+
+The product code of each fix from 0817ff25 to 6b41ec88 was reverted or disabled, one at a time, and its tests failed. The watch page's fix, which needs a browser, and the heap limit of the virtual servers were not tried.
+Tests were added for what none checked, and each fails without it:
+
+| Unchecked | Test |
+| --- | --- |
+| Ingest stores the PTS delay, returns it, and passes it to a successor. | `TestStreamsContinueThePTSDelayOfANumberedSegment` |
+| `push` continues it. | `TestStreamSourceContinuesTheChannelsPTSDelay` |
+| A ban calls `WithdrawRecentItems`. | `TestBanHidesARecentRecordingOfFormatVersion4` |
+| A server runs `runEarlierBans`. | `TestStartAppliesAnEarlierBanToARecordingOfFormatVersion4` |
+
+No test checks that numbered parts store the PTS delay, or that a stream's session passes `NeedsEveryKeyframe` on.

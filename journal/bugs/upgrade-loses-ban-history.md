@@ -16,7 +16,7 @@ Comparing the checkpoint's age with the wall clock instead left clips in 3 of 4 
 **Cost.** A ban reads etcd once more. For `retention` after an upgrade, it reaches further back by the time that a recording needed to become ready.
 While releases are mixed, and until `retention` afterward, each server reads etcd up to twice a second, and visits its copy of the catalog.
 
-**Test.** `TestBanWithdrawsTheRecentWindowsOfFormatVersion4`, `TestBansOfRelease04CoverTheRecentWindowsThatPrecedeThem`.
+**Test.** `TestBanWithdrawsTheRecentWindowsOfFormatVersion4`, `TestBansOfRelease04CoverTheRecentWindowsThatPrecedeThem`, `TestBanHidesARecentRecordingOfFormatVersion4`, `TestStartAppliesAnEarlierBanToARecordingOfFormatVersion4`.
 
 **Open.** A ban that release 0.4.0 answers covers only the newest broadcast, and none that has left the playlists if its owner stops before it has marked that.
 The new release hides the others only if it starts within `retention` of their end, and about a second after its start.
