@@ -140,7 +140,7 @@ func (s *server) buildScheduling() (err error) {
 		Thumbnails: s.thumbnails,
 		PeerClient: s.peerClient,
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
-		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
+		Membership: s.membership, Clock: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
 		GetEncoder: func() encoder.Settings { return s.getSettings().Encoder.GetSettings() },
 		GetEfforts: s.getEfforts, HasClusterStatus: func() bool { return s.controller.HasStatus() },

@@ -96,7 +96,7 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 		options := dispatch.Options{
 			Secret: clusterSecret, Encoder: encoder.Settings{Kind: encoder.KindSynthetic},
 			Results:    encoder.Format{SelectInput: synthetic.SelectInput, Validate: synthetic.Validate, Join: synthetic.Join},
-			Membership: s, PeerClient: http.DefaultClient, Pools: c, Objects: countingStore{s.node, s}, Registerer: s.metrics,
+			Membership: s, Clock: dispatch.FixedClock{}, PeerClient: http.DefaultClient, Pools: c, Objects: countingStore{s.node, s}, Registerer: s.metrics,
 		}
 		for _, apply := range configure {
 			apply(&options)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -22,7 +23,13 @@ type delegateRequest struct {
 	Feeds []job.Feed `json:"feeds,omitempty"`
 	// SentAt is on the same clock as the deadlines, which is the sender's.
 	SentAt time.Duration `json:"sent_at"`
+	// Revision is the newest that the sender knew at SentAt. Release 0.4.0 sends none.
+	Revision int64 `json:"revision,omitempty"`
 }
+
+// maxDelegationAge covers the timeout of the call and the age of its sender's revision. A partition can deliver a request
+// long after that timeout, and the deadlines of its decided jobs would then count from its arrival.
+const maxDelegationAge = 2 * timing.Failure
 
 // delegation is the process that has received this server's delegated jobs.
 type delegation struct {
@@ -39,6 +46,9 @@ func (d *Dispatcher) RegisterPeerRoutes(router httpapi.Router) {
 }
 
 func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest) (struct{}, error) {
+	if minRevision := d.options.Clock.GetRevisionAt(maxDelegationAge); request.Revision != 0 && request.Revision < minRevision {
+		return struct{}{}, fmt.Errorf("request has revision %d, and revision %d is already %v old", request.Revision, minRevision, maxDelegationAge)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
@@ -89,7 +99,7 @@ func (d *Dispatcher) takeDelegation() (target cluster.Server, request *delegateR
 		return target, nil
 	}
 	if jobs, feeds := d.scheduler.DelegateJobs(now), d.takeDueFeeds(); len(jobs)+len(feeds) > 0 {
-		request = &delegateRequest{Jobs: jobs, Feeds: feeds, SentAt: now}
+		request = &delegateRequest{Jobs: jobs, Feeds: feeds, SentAt: now, Revision: d.options.Clock.GetRevision()}
 	}
 	return target, request
 }

@@ -29,7 +29,7 @@ func (emptyDependencies) GetView() (*cluster.View, <-chan struct{}) { return &cl
 func newIdleDispatcher(t *testing.T) *Dispatcher {
 	d, err := New(Options{
 		Secret: make([]byte, 32), Encoder: encoder.Settings{Kind: encoder.KindSynthetic}, Results: encoder.Format{Validate: synthetic.Validate},
-		Membership: emptyDependencies{}, Pools: emptyDependencies{}, Objects: emptyDependencies{}, PeerClient: http.DefaultClient,
+		Membership: emptyDependencies{}, Clock: FixedClock{}, Pools: emptyDependencies{}, Objects: emptyDependencies{}, PeerClient: http.DefaultClient,
 	})
 	require.NoError(t, err)
 	return d

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -54,6 +55,13 @@ type JobOwner interface {
 	RejectInput(ctx context.Context, id job.ID) error
 }
 
+// RevisionClock relates the metadata store's revisions to this server's time.
+type RevisionClock interface {
+	GetRevision() int64
+	// GetRevisionAt returns the newest revision that was known at least age ago, or 0.
+	GetRevisionAt(age time.Duration) int64
+}
+
 // Options configure a Dispatcher.
 type Options struct {
 	// Secret signs job capabilities. It is the same on all servers, and has at least 16 bytes.
@@ -61,6 +69,7 @@ type Options struct {
 	Encoder    encoder.Settings
 	Results    encoder.Format // For Encoder.Kind.
 	Membership cluster.Membership
+	Clock      RevisionClock
 	Pools      Pools
 	Objects    Objects
 	PeerClient *http.Client
@@ -92,8 +101,8 @@ type Options struct {
 
 func (o *Options) applyDefaults() error {
 	switch {
-	case o.Results.Validate == nil || o.Membership == nil || o.Pools == nil || o.Objects == nil || o.PeerClient == nil:
-		return errors.New("options Results, Membership, Pools, Objects and PeerClient are required")
+	case o.Results.Validate == nil || o.Membership == nil || o.Clock == nil || o.Pools == nil || o.Objects == nil || o.PeerClient == nil:
+		return errors.New("options Results, Membership, Clock, Pools, Objects and PeerClient are required")
 	case o.Encoder.Kind == "":
 		return errors.New("option Encoder.Kind is empty")
 	case o.MaxWorkers < 0:

@@ -52,6 +52,20 @@ func TestInheritedAttemptsLeaveTheOtherSlotsUsable(t *testing.T) {
 	f.requireAssignment(f.takeActions(), 1, id)
 }
 
+func TestBundlesThatAwaitTheirUploadRaiseTheSlotLimit(t *testing.T) {
+	const heldCount = 20
+	f := newFixture(t)
+	hello := Worker{ID: 1, Slots: 96}
+	for range heldCount {
+		hello.Held = append(hello.Held, job.NewBundle(f.newJob(0, time.Second, timeout).ID))
+	}
+	f.AddWorker(f.time, hello)
+	for range hello.Slots {
+		f.addJob(0, time.Second, timeout)
+	}
+	require.Len(t, f.takeActions(), initialSlotLimit+heldCount)
+}
+
 func TestRunningJobsAreDelegatedWithTheirSegment(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)

@@ -35,6 +35,24 @@ func TestIdleSlotsHedgeTheLowestRenditionOfABundleThatEndsLate(t *testing.T) {
 	require.Equal(t, job.LowestRendition, hedges[0].Bundle.Renditions)
 }
 
+func TestOnlyWorkerHedgesTheLowestRenditionOfItsLateBundle(t *testing.T) {
+	const encodeTime, fetchTime = 3 * time.Second, ladderTimeout - 3*time.Second
+	f := newLadderFixture(t, NewPixelCosts(), 1, encodeTime)
+	f.addLadder(120, ladderTimeout, false)
+	late := f.takeActions()[0].Bundle
+	f.heartbeats[1] = []Progress{{Bundle: late}}
+	require.Empty(t, f.advance(fetchTime-time.Second))
+	f.SetSlots(f.time, 1, 4)
+	require.Empty(t, f.advance(time.Second), "a second fetch would wait behind the first")
+
+	var steps []step
+	for range 3 {
+		f.heartbeats[1] = []Progress{{late, float64(f.time+DefaultHeartbeatInterval-fetchTime) / float64(encodeTime)}}
+		steps = append(steps, summarizeActions(f.advance(DefaultHeartbeatInterval))...)
+	}
+	require.Equal(t, []step{{ActionAssign, 1, job.NewBundle(late.GetJob(0))}}, steps)
+}
+
 func TestWorkerThatHasFailedIsRetriedIfNoOtherIsActive(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1, 1)

@@ -79,20 +79,21 @@ func (s *Scheduler) assignFastestWorker(g *segment, renditions job.RenditionSet)
 	// A worker that can finish nothing stays in probeBucket, so it must not hide those behind it.
 	probes := &s.available.buckets[probeBucket]
 	for index := 0; index < min(probes.Len(), maxCandidateCount) && !g.hasLostPart; index++ {
-		if w := probes.Front().Value.(*worker); s.canAttempt(g, w) && s.tryAssignment(g, renditions, w) {
+		if w := probes.Front().Value.(*worker); s.tryAssignment(g, renditions&s.selectAllowedJobs(g, w), w) {
 			return true
 		}
 		probes.MoveToBack(probes.Front())
 	}
 	candidateCount := 0
 	for w := range s.available.iterateDownward(probeBucket - 1) {
-		if !s.canAttempt(g, w) {
+		allowed := renditions & s.selectAllowedJobs(g, w)
+		if allowed == 0 {
 			continue
 		}
 		if candidateCount++; candidateCount > maxCandidateCount {
 			break
 		}
-		if s.tryAssignment(g, renditions, w) {
+		if s.tryAssignment(g, allowed, w) {
 			return true
 		}
 	}
@@ -101,7 +102,7 @@ func (s *Scheduler) assignFastestWorker(g *segment, renditions job.RenditionSet)
 
 func (s *Scheduler) tryAssignment(g *segment, renditions job.RenditionSet, w *worker) bool {
 	// A long delay before each encode is more often a hidden queue than a slow link, and then unpredictable.
-	if renditions == job.LowestRendition && w.fetchTime > s.leaseDuration && g.hasLostPart && len(s.workers) > maxCandidateCount {
+	if renditions == 0 || renditions == job.LowestRendition && w.fetchTime > s.leaseDuration && g.hasLostPart && len(s.workers) > maxCandidateCount {
 		return false
 	}
 	s.limitSlowEffort(g)
@@ -111,6 +112,22 @@ func (s *Scheduler) tryAssignment(g *segment, renditions job.RenditionSet, w *wo
 	}
 	s.startAttempt(g, sized, w)
 	return true
+}
+
+// selectAllowedJobs returns all jobs if w can attempt the segment. If no worker can, one whose bundle is late may
+// hedge its lowest rendition, which is much shorter alone. That is useless while a transfer delays the bundle.
+func (s *Scheduler) selectAllowedJobs(g *segment, w *worker) job.RenditionSet {
+	if s.canAttempt(g, w) {
+		return ^job.RenditionSet(0)
+	}
+	preventsHedge := func(a *attempt) bool {
+		return a.worker == w && a.isLate && (a.Renditions == job.LowestRendition || a.phase != encoding || a.fraction == 0)
+	}
+	couldTry := func(other *worker) bool { return other.isActive(s.now) && s.canAttempt(g, other) }
+	if s.isExcludedByInputErrors(g, w) || slices.ContainsFunc(g.attempts, preventsHedge) || slices.ContainsFunc(s.workers, couldTry) {
+		return 0
+	}
+	return job.LowestRendition
 }
 
 // canAttempt excludes a worker that has failed the segment, or is late or has slowed down with it, while others could try.

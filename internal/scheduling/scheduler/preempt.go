@@ -33,7 +33,7 @@ func (s *Scheduler) preemptForLowestRendition() {
 		}
 		g, w := urgent[0], victim.worker
 		// Sizing assumes that the victim's slot is free, and an earlier victim's worker has its lease already.
-		if !s.canAttempt(g, w) || !slices.Contains(w.attempts, victim) {
+		if !s.selectAllowedJobs(g, w).Contains(0) || !slices.Contains(w.attempts, victim) {
 			continue
 		}
 		freeAt, threadLimit := w.freeAt, w.threadLimit

@@ -160,7 +160,8 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	for _, progress := range hello.Running[:min(len(hello.Running), w.slots)] {
 		s.inheritAttempt(w, progress)
 	}
-	w.slotLimit += len(w.attempts) // Otherwise the inherited attempts would hide the free slots.
+	// The inherited attempts must not hide the free slots. After a failover, many of its bundles have left their slots and wait for an upload.
+	w.slotLimit += max(len(w.attempts), min(len(hello.Held), w.slots))
 	s.updateWorker(w)
 }
 

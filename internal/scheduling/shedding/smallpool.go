@@ -78,7 +78,9 @@ func (c *Controller) selectBetterScheduler(now time.Duration, current *serverSta
 		return cmp.Or(cmp.Compare(a.getExcludedSlots(now), b.getExcludedSlots(now)), cmp.Compare(b.getWeight(), a.getWeight()), cmp.Compare(b.Load.WorkerCount, a.Load.WorkerCount))
 	})
 	isMoreReachable := excludedSlotCount > 0 && best.getExcludedSlots(now) < current.getExcludedSlots(now) && (c.line.IsActive() || current.Load.QueuedJobCount > 0)
-	if now >= c.nextHandoverAt && (isMoreReachable || best.getWeight() > handoverWeightRatio*current.getWeight()) {
+	// During a failover's hold the jobs have no time for a second move of the workers.
+	hasGreaterWeight := now >= c.holdUntil && best.getWeight() > handoverWeightRatio*current.getWeight()
+	if now >= c.nextHandoverAt && (isMoreReachable || hasGreaterWeight) {
 		return best
 	}
 	return current

@@ -17,6 +17,7 @@ type poolFixture struct {
 	now            time.Duration
 	directives     [3]Directive
 	slotsPerWorker int
+	weights        [3]float64
 }
 
 func newPoolFixture(t *testing.T) *poolFixture {
@@ -30,6 +31,7 @@ func (f *poolFixture) reportWorkers(interval time.Duration, workerCounts ...int)
 		for index, workerCount := range workerCounts {
 			if workerCount >= 0 {
 				report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Scheduler: f.directives[index].Scheduler}
+				report.Weight = f.weights[index]
 				report.Load.WorkerCount, report.Load.SlotCount = workerCount, workerCount*f.slotsPerWorker
 				f.directives[index] = f.controller.HandleReport(f.now, report)
 				delegate = f.directives[index].Scheduler.Server
@@ -48,6 +50,17 @@ func TestSmallPoolMovesToOneDelegate(t *testing.T) {
 	require.EqualValues(t, 2, f.reportWorkers(time.Second, 0, 0, 0), "without workers there is no better one")
 	require.EqualValues(t, 3, f.reportWorkers(time.Second, 0, 0, 1), "the delegate follows the only worker")
 	require.EqualValues(t, 1, f.reportWorkers(2*time.Second, 1, 0, -1), "a failed delegate is replaced")
+}
+
+func TestSuccessorWithALowWeightKeepsThePoolDuringTheFailover(t *testing.T) {
+	f := newPoolFixture(t)
+	f.weights[1] = 0.3
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 1, 0, 0))
+	f.reportWorkers(serverTimeout+ReportInterval, -1, 1, 0)
+	for range (failoverHold - time.Second) / ReportInterval {
+		require.EqualValues(t, 2, f.reportWorkers(ReportInterval, -1, 1, 0))
+	}
+	require.EqualValues(t, 3, f.reportWorkers(time.Second+ReportInterval, -1, 1, 0))
 }
 
 func TestDelegationEndsWithHysteresis(t *testing.T) {
