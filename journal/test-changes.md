@@ -708,3 +708,8 @@ Tests were added for what none checked, and each fails without it:
 | A server runs `runEarlierBans`. | `TestStartAppliesAnEarlierBanToARecordingOfFormatVersion4` |
 
 No test checks that numbered parts store the PTS delay, or that a stream's session passes `NeedsEveryKeyframe` on.
+
+## A partition between two sites
+
+`TestPartitionBetweenTwoSitesStallsNoViewer` was an expected failure, which repeated its run up to 25 times until a viewer stalled. It now makes one run, with the same load and assertion.
+Two of three runs failed [before the fix](bugs/partition-between-sites-stalls-viewers.md), so deterministic tests cover its rules.

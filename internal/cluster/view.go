@@ -46,6 +46,8 @@ type Server struct {
 	Derating Derating `json:"derating,omitempty"`
 	State    State    `json:"state"`
 	Reason   Reason   `json:"reason,omitempty"` // Empty in StateServing.
+	// IsProvisional is set in StateSlow until the accusations are committed. Until then, opposite ones may take precedence.
+	IsProvisional bool `json:"-"`
 }
 
 func (s Server) getStableSinceRevision() int64 { return max(s.StartRevision, s.RecoveryRevision) }

@@ -109,14 +109,15 @@ func (t *Tracker) getStartRevisionLocked(id cluster.ServerID) int64 {
 
 // selectSlowServersLocked applies the findings in the order of their commits, as far as the limit allows. So all
 // servers select the same ones, and a later finding replaces no earlier one.
-func (t *Tracker) selectSlowServersLocked() map[cluster.ServerID]cluster.Reason {
+func (t *Tracker) selectSlowServersLocked() (reasons map[cluster.ServerID]cluster.Reason, isCommitted map[cluster.ServerID]bool) {
 	accused := t.listFindingsLocked()
 	if len(accused) == 0 {
-		return nil
+		return nil, nil
 	}
-	selection := newSlowSelection(t.records, accused)
+	selection, isCommitted := newSlowSelection(t.records, accused), map[cluster.ServerID]bool{}
 	for _, f := range accused {
 		selection.tryAdd(f.subject)
+		isCommitted[f.subject] = isCommitted[f.subject] || f.revision != math.MaxInt64
 	}
-	return selection.reasons
+	return selection.reasons, isCommitted
 }

@@ -57,6 +57,19 @@ func TestOnlyTheFirstAccusedServersAreSlow(t *testing.T) {
 	})
 }
 
+func TestVerdictIsProvisionalUntilItsAccusationsAreCommitted(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		getID := func(index int) cluster.ServerID { return servers[index].getSettledView().Self }
+		servers[0].SetHealth(health.Report{Accusations: map[cluster.ServerID][]cluster.ServerID{getID(0): {getID(1)}, getID(2): {getID(1)}}})
+		time.Sleep(timing.Heartbeat)
+		accused := servers[0].getSettledView().Servers[1]
+		require.True(t, accused.IsSlow() && accused.IsProvisional, "only a probe has brought the second accusation")
+		setAccused(servers, 1, true)
+		accused = servers[0].getSettledView().Servers[1]
+		require.True(t, accused.IsSlow() && !accused.IsProvisional)
+	})
+}
+
 func TestWholeZoneCanBeSlow(t *testing.T) {
 	runZones(t, strings.Split("abcabcabc", ""), nil, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
 		for _, index := range []int{1, 4, 7} {

@@ -223,9 +223,11 @@ func (t *Tracker) update(modify func()) {
 
 func (t *Tracker) updateViewLocked() {
 	view := &cluster.View{Self: t.view.Self, HasQuorum: t.hasQuorumLocked(), Servers: make([]cluster.Server, 0, len(t.records))}
-	slowReasons := t.selectSlowServersLocked()
+	slowReasons, isCommitted := t.selectSlowServersLocked()
 	for _, stored := range t.records {
-		view.Servers = append(view.Servers, t.describeLocked(stored, slowReasons[stored.server.ID]))
+		server := t.describeLocked(stored, slowReasons[stored.server.ID])
+		server.IsProvisional = server.IsSlow() && server.ID != view.Self && !isCommitted[server.ID]
+		view.Servers = append(view.Servers, server)
 	}
 	slices.SortFunc(view.Servers, func(a, b cluster.Server) int { return strings.Compare(a.Name, b.Name) })
 	if view.HasQuorum == t.view.HasQuorum && slices.Equal(view.Servers, t.view.Servers) {

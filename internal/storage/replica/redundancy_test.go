@@ -174,6 +174,36 @@ func TestWritesWithoutTheOtherZoneAreReportedAndRepaired(t *testing.T) {
 	}
 }
 
+// See journal/bugs/partition-between-sites-stalls-viewers.md.
+func TestWriteInOneZoneWaitsForTheCommitOfTheOtherZonesVerdict(t *testing.T) {
+	const verdictTime = 600 * time.Millisecond
+	for name, isWriterIsolated := range map[string]bool{"the verdict is committed": false, "the opposite verdict is committed": true} {
+		t.Run(name, func(t *testing.T) {
+			runInDomains(t, "aab", assignZone, func(t *testing.T, c *replicatest.Cluster) {
+				writer, other := c.Nodes[0], c.Nodes[2]
+				other.Pause()
+				defer other.Resume()
+				time.AfterFunc(verdictTime/2, func() {
+					other.UpdateServer(func(s *cluster.Server) { s.State, s.IsProvisional = cluster.StateSlow, true })
+				})
+				time.AfterFunc(verdictTime, func() {
+					if isWriterIsolated {
+						writer.UpdateServer(func(s *cluster.Server) { s.State, s.Reason = cluster.StateSlow, cluster.ReasonIsolated })
+						other.UpdateServer(func(s *cluster.Server) { s.State = cluster.StateServing })
+					}
+					other.UpdateServer(func(s *cluster.Server) { s.IsProvisional = false })
+				})
+				_, latency := measureWrite(t, writer)
+				expected := verdictTime
+				if isWriterIsolated { // By then its shards have other owners.
+					expected = 2 * time.Second
+				}
+				require.InDelta(t, expected, latency, float64(100*time.Millisecond))
+			})
+		})
+	}
+}
+
 func TestExpiryEndsTheReportOfAnAbsentZone(t *testing.T) {
 	runInDomains(t, "aab", assignZone, func(t *testing.T, c *replicatest.Cluster) {
 		c.Nodes[2].UpdateServer(markDead)

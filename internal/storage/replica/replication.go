@@ -192,7 +192,17 @@ func (w *replication) hasTwoHosts() bool {
 // isConfirmable reports whether two hosts have a copy, and no put that may still count would raise the level.
 func (w *replication) isConfirmable() bool {
 	level := w.measureSpread(putDurable).GetLevel()
-	return level >= redundancy.TwoHosts && level == w.measureSpread(putDurable, putPending, putLate).GetLevel()
+	return level >= redundancy.TwoHosts && level == w.measureSpread(putDurable, putPending, putLate).GetLevel() && !w.awaitsVerdict()
+}
+
+// awaitsVerdict reports whether a server that would raise the level may remain while this one is isolated. After a partition
+// each zone accuses the other, and the zone whose accusations are committed first can read no copy in the other.
+func (w *replication) awaitsVerdict() bool {
+	durable := w.measureSpread(putDurable)
+	return durable.GetLevel() < redundancy.Full && slices.ContainsFunc(w.set.ordered, func(t *target) bool {
+		mayRemain := t.IsProvisional || t.IsEligible() && !w.set.view.GetSelf().CanSaveSegments()
+		return mayRemain && durable.Add(t.location).GetLevel() == redundancy.Full
+	})
 }
 
 func (w *replication) getNextDeadline(start time.Duration) time.Duration {
