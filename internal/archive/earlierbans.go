@@ -7,6 +7,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/archive/recording"
@@ -41,13 +42,23 @@ func (s *Service) withdrawRecentWindows(ctx context.Context, id channel.ID, endR
 	return s.withdrawWindows(ctx, id, windows)
 }
 
-// runEarlierBans covers the bans that release 0.4 has answered. It returns once no item of that release can be recent.
+// earlierBanDelayPerItem keeps the visits of a large catalog at about 1% of a core.
+const earlierBanDelayPerItem = 5 * time.Microsecond
+
+// runEarlierBans covers the bans that release 0.4 has answered. It returns once no item of that release can be
+// recent, and at the latest one retention after it has seen the upgrade complete.
 func (s *Service) runEarlierBans(ctx context.Context) {
-	for isDone := false; !isDone && monotonic.Sleep(ctx, timing.Failure); {
+	var itemCount int
+	for isDone, mixedAt := false, monotonic.Now(); !isDone && monotonic.Sleep(ctx, timing.Failure+(time.Duration(itemCount)*earlierBanDelayPerItem).Truncate(timing.Tick)); {
+		isUpgraded := s.options.Format.GetVersion() >= recording.HistoryVersion
+		if !isUpgraded {
+			mixedAt = monotonic.Now()
+		}
 		var err error
 		if isDone, err = s.applyEarlierBans(ctx); err != nil {
 			s.options.Logger.Debug("applying the bans of release 0.4 failed; retrying", "error", err)
 		}
+		isDone, itemCount = isDone || isUpgraded && monotonic.Now()-mixedAt > s.options.GetLiveRetention(), s.catalog.CountItems()
 	}
 }
 

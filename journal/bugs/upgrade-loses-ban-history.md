@@ -14,7 +14,7 @@ it precedes now, so an item from the last `retention` is from the `retention` be
 Comparing the checkpoint's age with the wall clock instead left clips in 3 of 4 runs, because that age omits the downtime. With revisions, 3 of 3 runs left no item.
 
 **Cost.** A ban reads etcd once more. For `retention` after an upgrade, it reaches further back by the time that a recording needed to become ready.
-While releases are mixed, and until `retention` afterward, each server reads etcd up to twice a second, and visits its copy of the catalog.
+While releases are mixed, and until `retention` afterward, each server reads etcd up to twice a second, and visits its copy of the catalog. The passes are 5 s further apart for each million items.
 
 **Test.** `TestBanWithdrawsTheRecentWindowsOfFormatVersion4`, `TestBansOfRelease04CoverTheRecentWindowsThatPrecedeThem`, `TestBanHidesARecentRecordingOfFormatVersion4`, `TestStartAppliesAnEarlierBanToARecordingOfFormatVersion4`.
 

@@ -183,6 +183,13 @@ func (c *Catalog) FindItem(id recording.ID) *Item {
 	return c.items[id]
 }
 
+// CountItems returns the number of items in the mirror.
+func (c *Catalog) CountItems() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.items)
+}
+
 // ListAll returns the items of the mirror, in no order.
 func (c *Catalog) ListAll() []*Item {
 	c.mutex.RLock()
