@@ -140,9 +140,11 @@ func TestReplacementGetsTheWithheldWebhookURL(t *testing.T) {
 			}
 			_, err := c.Admin.RestoreBackup(t.Context(), backup, failOnConflict)
 			require.NoError(t, err)
+			require.Contains(t, string(createBackup(c)), originalURL)
 			require.Empty(t, readURL())
 			if test.ownURL != "" {
 				updateSettings(c, registry.Settings{"webhook.url": test.ownURL})
+				require.NotContains(t, string(createBackup(c)), originalURL)
 			}
 			var result admin.RestoreResult
 			if test.repeatsBackup {

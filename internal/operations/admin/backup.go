@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -60,6 +61,9 @@ func (r *RestoreResult) warnIf(condition bool, format string, arguments ...any) 
 func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 	backup, err := h.registry.CreateBackup(r.Context())
 	file := backupFile{Backup: backup}
+	if err == nil && backup.Settings[webhookURLKey] == "" {
+		err = h.addWithheldURL(r.Context(), &file.Backup)
+	}
 	if err == nil && h.archive != nil {
 		file.catalogBackup, err = h.archive.CreateBackup(r.Context())
 	}
@@ -74,6 +78,17 @@ func (h *Handler) createBackup(r *http.Request) (int, any, error) {
 		file.Usage, err = h.lenders.CreateBackup(r.Context(), pools)
 	}
 	return http.StatusOK, file, err
+}
+
+// addWithheldURL keeps the original's webhook.url in the backups of a cluster that has not replaced that yet.
+func (h *Handler) addWithheldURL(ctx context.Context, backup *registry.Backup) error {
+	url, err := h.registry.ReadWithheldSetting(ctx, webhookURLKey)
+	if url != "" && !h.registry.HasTextSetting(webhookURLKey) {
+		settings := registry.Settings{}
+		maps.Copy(settings, backup.Settings)
+		settings[webhookURLKey], backup.Settings = url, settings
+	}
+	return err
 }
 
 // removeImpliedSignedMarks leaves the marks that a restore cannot take from the channel's policy. Release 0.4
