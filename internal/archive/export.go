@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -9,11 +10,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
+// ErrTooManyExports refuses an export until another one has ended.
+var ErrTooManyExports = errors.New("too many exports")
+
 // reserveExportMemory counts size bytes until ctx ends. Any size fits while no other export runs.
 func (s *Service) reserveExportMemory(ctx context.Context, size int64) error {
 	size = min(size, s.options.MaxExportBytes)
 	if !s.exportBytes.TryAcquire(size) {
-		return fmt.Errorf("this server is sending its limit of %d bytes of exports; retry", s.options.MaxExportBytes)
+		return fmt.Errorf("%w: this server is sending its limit of %d bytes; retry", ErrTooManyExports, s.options.MaxExportBytes)
 	}
 	context.AfterFunc(ctx, func() { s.exportBytes.Release(size) })
 	return nil

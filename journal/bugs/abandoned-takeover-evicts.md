@@ -19,7 +19,7 @@ The start revision's age could not decide, because a live input may take any tim
 ## Without a start revision
 
 An independent test of clients, by a model, repeated that with the manual's `curl` request, which has no start revision. It evicted the publisher in 4 of 4 cases behind HAProxy, and in 6 of 6 directly, because its data was recent when the link returned.
-Recent data now confirms only an index 0 without `Content-Length`, as FFmpeg sends it, and HAProxy passes on the close of the others. The cost is that such a client must wait for its answer.
+Recent data now confirms only an index 0 without `Content-Length`, as FFmpeg sends it, and HAProxy passes on the close of the others. The cost is that such a client must wait for its answer, and must not half-close, which no server can tell from a close. It gets 503 then, and behind HAProxy 400 or no answer, although its segment may be saved.
 A further test found that HAProxy matched only `takeover=true`, while the server also accepts `True`, `1` and `t`. It now matches them all (`TestBalancerPassesOnTheCloseOfAnAbandonedTakeover`).
 
 **Open.** A chunked index 0, or a posted file, that a stalled link delivers with its close still takes over. FFmpeg's valid takeover has the same bytes at the same instants, so no server can tell them apart.

@@ -11,3 +11,5 @@
 **Cost.** Further exports get 503.
 
 **Test.** `TestUnreadExportsStayWithinTheMemoryLimit`.
+
+**Parallel commands.** A further test found that 7 of 16 parallel `recording export` commands then failed. The refusal now has `Retry-After`, and the command asks the servers in turn for up to 30 minutes. The same test covers that.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/archive/bucket/s3test"
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
@@ -106,8 +107,13 @@ func TestUnreadExportsStayWithinTheMemoryLimit(t *testing.T) {
 			require.NoError(t, err)
 			defer response.Body.Close()
 			if response.StatusCode == http.StatusServiceUnavailable {
-				endExports()
-				time.Sleep(time.Second)
+				require.Equal(t, "1", response.Header.Get("Retry-After"))
+				client, err := admin.NewClient(admin.ClientOptions{Servers: []string{a.Servers[0].URL}, Token: adminToken, HTTPClient: a.HTTPClient})
+				require.NoError(t, err)
+				start := time.Now()
+				time.AfterFunc(5*time.Second, endExports)
+				require.NoError(t, client.ExportRecording(t.Context(), id, "source.ts", io.Discard), "the client must wait for its turn")
+				require.GreaterOrEqual(t, time.Since(start), 5*time.Second)
 				require.NoError(t, a.Admin.ExportRecording(t.Context(), id, "source.ts", io.Discard))
 				return
 			}

@@ -231,6 +231,8 @@ func WriteError(w http.ResponseWriter, err error) {
 		status = http.StatusForbidden
 	case errors.Is(err, errBackupTooLarge):
 		status = http.StatusRequestEntityTooLarge
+	case errors.Is(err, archive.ErrTooManyExports):
+		w.Header().Set("Retry-After", "1")
 	case errors.Is(err, errBodyTimeout):
 		status = http.StatusRequestTimeout
 	case errors.Is(err, registry.ErrInvalidArgument), errors.Is(err, archive.ErrInvalidArgument):

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/archive/catalog"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -175,14 +176,30 @@ func (c *Client) DeleteRecording(ctx context.Context, id string) error {
 	return err
 }
 
-// ExportRecording writes source.ts or clip.mp4 of a recording, a clip or evidence, from the server that last answered.
+// ExportRecording writes source.ts or clip.mp4 of a recording, a clip or evidence. While the servers send their limit
+// of exports, it asks them in turn, for up to exportQueueTimeout.
 func (c *Client) ExportRecording(ctx context.Context, id, fileName string, output io.Writer) error {
-	if _, err := c.GetRecording(ctx, id); err != nil {
-		return err
+	const exportQueueTimeout = 30 * timing.Housekeeping
+	for attempt, deadline := 1, monotonic.Now()+exportQueueTimeout; ; attempt++ {
+		if _, err := c.GetRecording(ctx, id); err != nil { // It selects a server that answers.
+			return err
+		}
+		index := c.preferredIndex.Load()
+		isBusy, err := c.exportFromServer(ctx, c.options.Servers[index], id, fileName, output)
+		if !isBusy || monotonic.Now() >= deadline {
+			return err
+		} else if attempt%len(c.options.Servers) == 0 && !monotonic.Sleep(ctx, timing.Failure) {
+			return ctx.Err()
+		}
+		c.preferredIndex.Store((index + 1) % int64(len(c.options.Servers)))
 	}
-	exportURL, err := url.JoinPath(c.options.Servers[c.preferredIndex.Load()], "v1/recordings", id, fileName)
+}
+
+// exportFromServer has written nothing if isBusy is set.
+func (c *Client) exportFromServer(ctx context.Context, baseURL, id, fileName string, output io.Writer) (isBusy bool, _ error) {
+	exportURL, err := url.JoinPath(baseURL, "v1/recordings", id, fileName)
 	if err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -192,21 +209,21 @@ func (c *Client) ExportRecording(ctx context.Context, id, fileName string, outpu
 	defer timer.Stop()
 	export, err := http.NewRequestWithContext(ctx, http.MethodGet, exportURL, nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	export.Header.Set("Authorization", "Bearer "+c.options.Token)
 	response, err := c.options.HTTPClient.Do(export)
 	if err != nil {
-		return errors.Unwrap(err) // The *url.Error only repeats the URL.
+		return false, errors.Unwrap(err) // The *url.Error only repeats the URL.
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return httpapi.ReadError(response)
+		return response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "", httpapi.ReadError(response)
 	}
 	if _, err = io.Copy(output, progressReader{response.Body, func() { timer.Reset(bulkTimeout) }}); err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
+		return false, context.Cause(ctx)
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("the export is incomplete, because the server failed or a file of the archive is corrupt or unavailable: %w", err)
+		return false, fmt.Errorf("the export is incomplete, because the server failed or a file of the archive is corrupt or unavailable: %w", err)
 	}
-	return err
+	return false, err
 }
