@@ -677,7 +677,7 @@ A model that wrote none of them read every changed line of the existing tests af
 | `make test-overload` asks for eight cores instead of four. | **Weaker, and stays.** `TestFloodedServersRecoverFromCPUStarvation` failed 2 of 2 runs on four cores, with sources 20 s late until the end, and passed 2 of 2 on eight. On four, the load tool shares the servers' cores, so their shortage may outlast the loops. Nobody has measured that, and it passed on five with 0.4 s to spare. The test's former known issue is [back for shared cores](bugs/cpu-starvation.md). |
 | The audit's plaintext rule | **Weaker by contract** for two routes of one listener, as the changelog says. It is stricter for the other six routes. |
 | The audit's names of fallbacks | As strict. The old rule refused what release 0.4.0 lists. Three self-check cases became five, and a missing prefix is a violation. |
-| The audit's count of frames | **Slightly weaker, and stays.** The old rule refused a valid last segment. The new one would also accept the loss of a broadcast's very last frames after their duration was taken, if its sound ends with them. Only the encoder's own count could tell. Other segments and all renditions are checked as before. |
+| The audit's count of frames | **Was slightly weaker.** The old rule refused a valid last segment. The new one would also accept the loss of a broadcast's very last frames after their duration was taken, if its sound ends with them. Only the encoder's own count could tell. Other segments and all renditions are checked as before. The audit has since gained that comparison. |
 | `TestTakeoverOverHTTPNeedNotWaitForTheAnswer` | **Weaker by contract,** with an upgrade step. Its former index 0 must now be refused, which `TestTakeoverLapsesWhenItsClientLeavesBehindAnUnreadBody` checks. Its former posted case was still valid, and is restored. |
 | `TestDrainLeavesRoomForNewFiles` | **Narrower, and right.** A full quota cannot hold both the second copies of confirmed files and new ones, and the copies come first. The README lists the drain that fails. |
 | `TestSRTStreamIsReadHoweverLongItWaits` | Rightly replaced. The new tests compare every byte, and the changelog names the disconnection. |

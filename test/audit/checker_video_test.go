@@ -61,7 +61,7 @@ func (c *videoChecker) checkListingTimes() {
 
 // checkFrames requires all frames in the source. A published segment must have every n-th frame of its
 // source segment, from the first, with the same PTS, and the same audio.
-func (c *videoChecker) checkFrames() {
+func (c *videoChecker) checkFrames(encodedCount int) {
 	sources := c.listings[sourceLevel]
 	sourceFrames := c.decodeFrames(sourceLevel, 0, len(sources))
 	starts := []int{0} // The number of each segment's first frame.
@@ -76,6 +76,9 @@ func (c *videoChecker) checkFrames() {
 			c.addViolation("frames", "picture %d of the source has the number %d", index, f.number)
 			return
 		}
+	}
+	if len(sourceFrames) != encodedCount {
+		c.addViolation("frames", "the source has %d frames, but the encoder has written %d", len(sourceFrames), encodedCount)
 	}
 	if last := len(sources) - 1; starts[last] < len(sourceFrames) && len(sourceFrames) < starts[last+1] {
 		// The last segment lasts until the end of any sound that follows its last frame.

@@ -64,6 +64,7 @@ func TestVideo(t *testing.T) {
 	defer stopPublishers()
 	var publishers sync.WaitGroup
 	var channels []*channelClients
+	frameCounts := make([]int, len(videoSources))
 	h := &history{}
 	for index, source := range videoSources {
 		c := newChannelClients(shared, source.name, 2*index)
@@ -72,7 +73,7 @@ func TestVideo(t *testing.T) {
 		c.startViewers(shared.ctx)
 		publishers.Go(func() {
 			time.Sleep(time.Duration(index) * time.Second)
-			c.pushVideo(publisherContext, t, source, size)
+			frameCounts[index] = c.pushVideo(publisherContext, t, source, size)
 		})
 		channels, h.Channels = append(channels, c), append(h.Channels, &c.history)
 	}
@@ -92,7 +93,7 @@ func TestVideo(t *testing.T) {
 			c.hasRecoveryPoints = strings.Contains(c.source.arguments, "open-gop=1")
 			c.checkViews()
 			c.checkListingTimes()
-			c.checkFrames()
+			c.checkFrames(frameCounts[index])
 			violations[index] = c.violations
 		})
 	}
@@ -106,12 +107,15 @@ func TestVideo(t *testing.T) {
 }
 
 // pushVideo publishes with "sparecast push" until ctx ends. Each picture has its number in binary, as bars along its top.
-func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source videoSource, size string) {
+// It returns the number of frames that the encoder has written.
+func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source videoSource, size string) (frameCount int) {
+	progressPath := filepath.Join(c.cluster.directory, source.name+".progress")
 	width, _, _ := strings.Cut(size, "x")
 	graph := fmt.Sprintf("testsrc2=s=%[1]s:r=%[2]g[picture];color=s=%[3]dx2:r=%[2]g,format=gray,geq='255*mod(floor(N/pow(2,X)),2)',scale=%[4]s:%[4]s/6:flags=neighbor[bars];"+
 		"[picture][bars]overlay,format=yuv420p[out0];sine=r=48000[out1]", size, source.frameRate, barCount, width)
 	encoder := exec.CommandContext(ctx, "ffmpeg", strings.Fields("-v error -f lavfi -i "+graph+" -c:v libx264 -preset ultrafast -coder 1 -threads 2 -crf 20 -maxrate 6M -bufsize 6M -sc_threshold 0 "+
 		source.arguments+" -c:a aac -f mpegts -")...)
+	encoder.Args = slices.Insert(encoder.Args, 1, "-progress", progressPath)
 	// The encoder ends the stream, because an interrupted push may save a last picture without the B-frames before it.
 	encoder.Cancel = func() error { return encoder.Process.Signal(os.Interrupt) }
 	push := exec.CommandContext(t.Context(), binaryPath, "push", c.history.Name, "-", "--ca-file", c.cluster.CAFile)
@@ -121,12 +125,18 @@ func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source vid
 	push.Env = append(os.Environ(), "SPARECAST_STREAM_KEY="+c.streamKey)
 	var err error
 	if push.Stdin, err = encoder.StdoutPipe(); !assert.NoError(t, err) || !assert.NoError(t, encoder.Start()) {
-		return
+		return 0
 	}
 	log, _ := push.CombinedOutput() // ProcessState has the outcome.
 	assert.True(t, ctx.Err() != nil && push.ProcessState.Success(), "%s: %v: %s", source.name, push.ProcessState, log)
 	assert.NoError(t, os.WriteFile(filepath.Join(c.cluster.directory, source.name+".log"), log, 0o600))
 	_, _ = push.Stdin.(io.Closer).Close(), encoder.Wait() // An interrupted FFmpeg exits with 255.
+	progress, err := os.ReadFile(progressPath)
+	assert.NoError(t, err)
+	for line := range strings.Lines(string(progress)) {
+		_, _ = fmt.Sscanf(line, "frame=%d", &frameCount) // Other lines have other keys.
+	}
+	return frameCount
 }
 
 // watchEconomy requires that the unprotected channels have economy settings whenever a rendition is shed.
