@@ -5,5 +5,19 @@
 - **Cause.** The [bound on an open segment's age](open-segment-holds-the-floor.md) was `reconnect_window` + 4.5 s. A stream or `push` then sends the whole segment again, so that none of it is lost.
 - **Fix.** The bound counts a window of at least 24 s.
 - **Cost.** With a shorter window, a slow publisher holds its objects up to 19 s longer per segment. The default is unchanged.
-- **Still open.** A segment that takes longer than the bound is repeated. Its rest is no valid segment: it lacks the parameter sets and the keyframe. Sending only that needs a new cut in the segmenter, which was not tried. The rest would be a Dependent segment, so new viewers would not be offered the source while it is listed.
-- **Tests.** `TestShortReconnectWindowSealsNoSegmentOfAStallingPublisher`, and the expected failure `TestVerySlowSegmentNeedsNoRepetition`.
+- **Test.** `TestShortReconnectWindowSealsNoSegmentOfAStallingPublisher`.
+
+## A segment that takes longer than the bound
+
+One stream was posted to three servers with the default bound of 34.5 s, and its third segment was slowed down (one run each):
+
+| Option | GOPs of 2 s, in 44 or 60 s | GOP of 4 s, in 32 s | GOP of 4 s, in 44 s |
+| --- | --- | --- | --- |
+| Before | 99 and 83 frames twice | Right | 99 frames twice |
+| End a segment that has been open for 12 s at its next keyframe (chosen) | Right | Right | 99 frames twice |
+| Also end it inside a GOP after 20 s | Right | No source in the recording's `master.m3u8` | The same |
+
+- **Cost.** Such a stream has segments of one GOP, and at least 1 s, while it is that slow.
+- **Still open** if no keyframe arrives between 12 s and the bound, and for parts that another program has cut. The rest of a GOP is a Dependent segment, whether it is cut before or after the seal.
+  That costs a whole recording its source, which is worse than up to 4.5 s twice. A higher bound would only move the case, and hold the shard's objects longer.
+- **Tests.** `TestPartsOfASlowStreamEndTheirSegmentAtTheNextKeyframe`, and the expected failure `TestVerySlowSegmentNeedsNoRepetition`.

@@ -27,6 +27,10 @@ const (
 	startsLaterPart                 // The next part of the same segment.
 )
 
+// maxOpenTime is the real time after its first part from which a segment ends at a keyframe. The owner seals one that is open
+// for over twice as long, and its saved frames are then sent again. See journal/bugs/sealed-segment-is-repeated.md.
+const maxOpenTime = 12 * time.Second
+
 // Durations in ticks.
 var (
 	partTargetTicks = media.ConvertToTicks(media.PartTargetDuration)
@@ -92,7 +96,8 @@ type partState struct {
 	// segment holds the emitted parts of an incomplete segment, and video their frames.
 	segment           Segment
 	video             frameQueue
-	previousFrameRate float64 // Of the previous segment with parts.
+	previousFrameRate float64       // Of the previous segment with parts.
+	openedAt          time.Duration // When the first part of segment was emitted.
 }
 
 // cutOpenFrames follows the planning of each frame.
@@ -210,6 +215,7 @@ func (s *Segmenter) endsSegmentWithParts(first, newest *queuedFrame) bool {
 	// A Dependent segment holds no IDR picture, and one that starts inside a GOP no recovery point.
 	isDue = isDue || !s.parts.firstPicture.IsRandomAccess() || newest.IsKeyframe && !s.parts.firstPicture.IsIDR
 	isDue = isDue || elapsedTicks >= minShortSegmentTicks && s.options.NeedsShortSegments != nil && s.options.NeedsShortSegments()
+	isDue = isDue || elapsedTicks >= second && s.parts.segment.IsOpen && s.arrivals.latestTime-s.parts.openedAt >= maxOpenTime
 	return isDue || isNewJump || !isSameFormat(first.parameters.format, newest.parameters.format)
 }
 
@@ -260,7 +266,7 @@ func (s *Segmenter) joinPart(built Segment, c cut, video []media.Sample, picture
 	part := media.Part{Duration: built.Info.Duration, Size: len(built.Data) - len(p.segment.Data)}
 	joined, first := built, p.segment
 	if role == startsFirstPart {
-		first = built
+		first, p.openedAt = built, s.options.GetTime()
 		p.video.truncate(0)
 	} else {
 		joined.Info.VideoSize, joined.Silence = first.Info.VideoSize+built.Info.VideoSize, first.Silence+built.Silence

@@ -235,3 +235,20 @@ func TestPartsOfASlowPassageHaveNoHigherFrameRateThanTheSource(t *testing.T) {
 		}
 	}
 }
+
+// The owner seals a segment that is open for too long. See journal/bugs/sealed-segment-is-repeated.md.
+func TestPartsOfASlowStreamEndTheirSegmentAtTheNextKeyframe(t *testing.T) {
+	for slowdown, expectedDuration := range map[int]time.Duration{1: 4 * time.Second, 5: 4 * time.Second, 10: 2 * time.Second, 14: 2 * time.Second} {
+		checked := newCheckedSegmenter(t)
+		for index := range int64(12 * 30) {
+			checked.now += time.Duration(slowdown) * time.Second / 30
+			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(index*frameTicks, index*frameTicks, index%60 == 0, 20)))
+		}
+		require.NoError(t, checked.Flush())
+		require.Len(t, checked.segments, int(12*time.Second/expectedDuration), "at 1/%d of real time", slowdown)
+		for _, segment := range checked.segments {
+			require.Equal(t, expectedDuration, segment.Info.Duration)
+			require.False(t, segment.Info.Dependent)
+		}
+	}
+}
