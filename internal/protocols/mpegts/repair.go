@@ -74,27 +74,31 @@ func FillLostAudioFrames(data []byte) ([]byte, error) {
 	return Mux(nil, stream), nil
 }
 
-// fillLostFrames returns audio with silence for its lost frames. If the samples would then outlast
-// the timestamps, the gaps are only jitter, and it returns audio unchanged.
+// fillLostFrames returns audio with silence for its lost frames. A loss delays all later timestamps, whereas jitter
+// delays only some. So it returns audio unchanged unless the silence removes a quarter of their variance.
 func fillLostFrames(audio []media.Sample) []media.Sample {
 	if len(audio) == 0 {
 		return audio
 	}
 	first, last := audio[0], audio[len(audio)-1]
 	filled := aac.FillLostFrames(audio, aac.GetAudioConfig(first.Data), first.PTS, last.PTS)
-	if filled.SilenceTicks == 0 {
-		return audio
-	}
-	header, _ := aac.ParseADTSHeader(first.Data)
-	sampleCount := 0
-	for _, frame := range filled.Frames[:len(filled.Frames)-1] {
-		frameHeader, _ := aac.ParseADTSHeader(frame.Data)
-		sampleCount += frameHeader.SampleCount
-	}
-	if header.ConvertSamples(sampleCount-header.SampleCount*3/4) > last.PTS-first.PTS {
+	if filled.SilenceTicks == 0 || measureTimestampVariance(filled.Frames) >= measureTimestampVariance(audio)*3/4 {
 		return audio
 	}
 	return filled.Frames
+}
+
+// measureTimestampVariance returns the variance of each frame's PTS minus the duration of all earlier samples, in square ticks.
+// Integers make every server decide alike.
+func measureTimestampVariance(audio []media.Sample) int64 {
+	var sum, squareSum int64
+	sampleCount, frameCount := 0, int64(len(audio))
+	for _, frame := range audio {
+		header, _ := aac.ParseADTSHeader(frame.Data)
+		deviation := frame.PTS - audio[0].PTS - header.ConvertSamples(sampleCount)
+		sum, squareSum, sampleCount = sum+deviation, squareSum+deviation*deviation, sampleCount+header.SampleCount
+	}
+	return (squareSum - sum*sum/frameCount) / frameCount
 }
 
 // moveTrailingSEI puts the SEI units that follow an access unit's last slice before its first. A player would start

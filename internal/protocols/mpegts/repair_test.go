@@ -2,6 +2,7 @@ package mpegts_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,22 @@ func TestOnlyLostAudioFramesGetSilence(t *testing.T) {
 	jittered.Audio[100].PTS += frameTicks * 15 / 16
 	jittered.Audio[100].DTS = jittered.Audio[100].PTS
 	require.False(t, hasLostFrames(mpegts.Mux(nil, jittered)), "one late frame")
+
+	for seed := range uint64(200) {
+		random, stream := rand.New(rand.NewPCG(seed, 0)), newStream()
+		for group := range slices.Chunk(stream.Audio, 1+int(seed%8)) {
+			deviation := random.Int64N(second/50 + 1) // 10 ms around its mean.
+			for index := range group {
+				group[index].PTS, group[index].DTS = group[index].PTS+deviation, group[index].DTS+deviation
+			}
+		}
+		require.False(t, hasLostFrames(mpegts.Mux(nil, stream)), "jitter with seed %d", seed)
+	}
+	for _, index := range []int{1, len(complete.Audio) - 2} {
+		lossy := newStream()
+		lossy.Audio = slices.Delete(lossy.Audio, index, index+1)
+		require.True(t, hasLostFrames(mpegts.Mux(nil, lossy)), "lost frame %d", index)
+	}
 }
 
 func TestRepairConvertsAudioInAnotherFormat(t *testing.T) {
