@@ -88,8 +88,28 @@ func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
 		s.plannedCount++
 		open := s.getOpenFrames()
 		h264.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
+		s.restoreClampedDTS(open)
 		s.cutOpenFrames()
 	}
+}
+
+// restoreClampedDTS lowers the DTS of a stream's first frames if a muxer has replaced negative ones by 0, as GStreamer's does.
+// Their PTS delay would otherwise be shorter than that of later frames, and each reconnect would add the difference.
+func (s *Segmenter) restoreClampedDTS(open []queuedFrame) {
+	lastIndex := len(open) - 2 // Of the frames with the first DTS, which are now one tick apart.
+	if s.output.index > 0 || s.openIndex > 0 || lastIndex < 1 || lastIndex > h264.UsualReorderDepth {
+		return
+	}
+	first, last := open[0], open[lastIndex]
+	step := open[lastIndex+1].DTS - first.DTS
+	isClamped := last.DTS-first.DTS == int64(lastIndex) && first.PTS-first.DTS < step && last.PTS-first.PTS >= step/2
+	if !isClamped || step < second/media.MaxFrameRate || step > second/10 {
+		return
+	}
+	for index := range open[:lastIndex+1] {
+		open[index].DTS = first.DTS - int64(lastIndex-index)*step
+	}
+	s.parts.endDTS -= first.DTS - open[0].DTS
 }
 
 // continuesRun reports whether frame is presented before one of the earlier frames.

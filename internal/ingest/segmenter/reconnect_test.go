@@ -99,3 +99,28 @@ func TestLostAudioFramesLeaveNoStep(t *testing.T) {
 		}
 	}
 }
+
+// GStreamer's flvmux replaces the negative DTS of the first frames by 0, so those have a shorter delay than the later ones.
+func TestClampedFirstDTSAddNoDelayAtAReconnect(t *testing.T) {
+	const delayCount = 2
+	for name, onPart := range map[string]func(segmenter.Segment){"whole segments": nil, "parts": func(segmenter.Segment) {}} {
+		var end segmenter.Previous
+		for index := range 6 {
+			var segments []segmenter.Segment
+			s, err := segmenter.New(segmenter.Options{
+				FindPrevious: func() (segmenter.Previous, bool) { return end, index > 0 }, OnPart: onPart,
+				OnSegment: func(segment segmenter.Segment) error { segments = append(segments, segment); return nil },
+			})
+			require.NoError(t, err)
+			for frame := range int64(360) {
+				require.NoError(t, s.WriteVideo(mpegtstest.NewVideoFrame(frame*frameTicks, max(0, frame-delayCount)*frameTicks, frame%60 == 0, 20)))
+			}
+			require.NoError(t, s.Flush())
+			last := segments[len(segments)-1]
+			if index > 0 {
+				require.Equal(t, []int64{end.PTSDelay, end.PTSDelay}, []int64{segments[0].PTSDelay, last.PTSDelay}, "%s: first and last delay after reconnect %d", name, index)
+			}
+			end = segmenter.Previous{EndTicks: last.Info.StartTicks + media.ConvertToTicks(last.Info.Duration), PTSDelay: last.PTSDelay}
+		}
+	}
+}
