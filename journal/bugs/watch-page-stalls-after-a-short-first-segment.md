@@ -19,6 +19,7 @@ The causes are three faults of hls.js 1.7.5, traced in its debug log:
 ## Other pages
 
 An unchanged hls.js has the same faults. Of six viewers that joined a channel's first broadcast at its first playlist, one stalled for 1.1 s and one stopped. Both played `source/filled.m3u8`; the three on `master.m3u8` did not stall.
+`parts-stock-start` in `lowlatency.test.js` expects that failure. In 8 of 8 runs it stalled for 0.6 to 1.8 s, and requested the first part 3 to 11 times.
 
 | Option on the server | Result |
 | --- | --- |

@@ -62,6 +62,29 @@ runWatchCases('low latency', {
     await early.page.unrouteAll({behavior: 'ignoreErrors'});
   },
 
+  /** An expected failure: the early viewer of parts-start-and-end with an unchanged hls.js. See journal/bugs/watch-page-stalls-after-a-short-first-segment.md. */
+  async 'parts-stock-start'({t, browser, cluster, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    const path = await prepareSmallSource({seconds: 12, keyframeInterval: 21, x264Parameters: 'bframes=0'});
+    const logPath = join(cluster.directory, 'hls.js.log');
+    let playlistCount = 0;
+    const preparePage = (page) => page.route(/filled\.m3u8/, async (route) => {
+      const index = playlistCount++;
+      if (index > 0) return sleepSeconds(index === 1 ? 0.6 : 0).then(() => route.continue());
+      let response = await route.fetch();
+      while (!response.ok()) response = await sleepSeconds(0.05).then(() => route.fetch());
+      await route.fulfill({response, body: (await response.text()).replaceAll(/^#EXT-X-PART:.*-1\.\d+\.ts.*\n/gm, '')});
+    });
+    const player = await startBrowserPlayer(browser, 'hls.js', {url: `${cluster.getChannelURL()}/source/filled.m3u8`, logPath, preparePage});
+    cluster.startBroadcaster(path);
+    await waitUntil('hls.js has shown a frame', 30, async () => (await player.readRecording()).frames.length > 0);
+    await sleepSeconds(8);
+    const {stallSeconds} = measurePlayback(await player.readRecording());
+    const requestCount = readFileSync(logPath, 'utf8').match(/-0\.0\.ts/g)?.length ?? 0;
+    t.diagnostic(`stalled ${stallSeconds.toFixed(2)} s, requested the first part ${requestCount} times`);
+    assert.ok(stallSeconds >= maxInterruptionSeconds || requestCount > 1, 'the known issue did not show; expect smooth playback, and change its row in README.md');
+  },
+
   /** Viewers behind nginx see paused workers, a killed worker, and a paused and then a killed server. One changes its quality all the time. */
   async 'parts-faults'({t, cluster, openPage}) {
     await cluster.start(ladderArguments, lowLatency);

@@ -89,8 +89,8 @@ export function measureTone(page) {
   });
 }
 
-/** Starts a player in its own context, so that it shares no cache or connection with another. */
-export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsLate, logPath}) {
+/** Starts a player in its own context, so that it shares no cache or connection with another. preparePage can intercept its requests. */
+export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsLate, logPath, preparePage}) {
   const page = await browser.newPage({viewport: {width: 340, height: 200}});
   const log = createWriteStream(logPath);
   const writeLog = (text) => log.write(`${getTime().toFixed(2)} ${text}\n`);
@@ -102,6 +102,7 @@ export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsL
   await session.send('Media.enable');
   await page.goto(`http://127.0.0.1:${pageServer.address().port}/`);
   if (scripts[kind]) await page.addScriptTag({content: readFileSync(new URL(`../node_modules/${scripts[kind]}`, import.meta.url), 'utf8')});
+  await preparePage?.(page);
   await page.evaluate(playInPage, {kind, url, maxHeight, startsLate});
   const frames = [];
   // Only new frames are transferred, because the page's thread also feeds the player.
