@@ -713,3 +713,8 @@ No test checks that numbered parts store the PTS delay, or that a stream's sessi
 
 `TestPartitionBetweenTwoSitesStallsNoViewer` was an expected failure, which repeated its run up to 25 times until a viewer stalled. It now makes one run, with the same load and assertion.
 Two of three runs failed [before the fix](bugs/partition-between-sites-stalls-viewers.md), so deterministic tests cover its rules.
+
+## The bound of SRT's receive buffer
+
+Since 79b34cb8, a connection closes itself once a check finds 95% of the limit, instead of when its reader does. `TestReceiveBufferIsBounded` then waited for packets that it sent afterwards, and failed in 12 of 21 runs on idle cores, and once in CI.
+It now stops at the close, checks the bound after every batch instead of once, and refuses a close below 95%. It passed 272 of 272 runs, 40 of them beside a busy loop.

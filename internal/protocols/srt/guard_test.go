@@ -127,8 +127,18 @@ func TestReceiveBufferIsBounded(t *testing.T) {
 	caller.conclude(time.Minute)
 	conn := <-caller.accepted
 	defer conn.Close()
-	caller.sendPackets(conn, maxHeldPackets+1000)
-	require.LessOrEqual(t, conn.getStatistics().Instantaneous.PktRecvBuf, uint64(maxHeldPackets))
+	// The connection closes itself at its first check beyond 95% of the limit, which may precede the last packet.
+	isClosed := func() bool { return conn.conn.CloseReason() != nil }
+	for index := uint32(0); index < maxHeldPackets+1000 && !isClosed(); index++ {
+		if caller.send(firstSequence+index, 0xC000_0001, 0, caller.peerSocketID, index); index%100 != 99 {
+			continue
+		}
+		for start := time.Now(); conn.getStatistics().Accumulated.PktRecv <= uint64(index) && !isClosed(); time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(start), 10*time.Second, "packet %d did not arrive", index)
+		}
+		require.LessOrEqual(t, conn.getStatistics().Instantaneous.PktRecvBuf, uint64(maxHeldPackets))
+		require.False(t, isClosed() && index+1 < maxHeldPackets*95/100, "the connection was closed after %d packets", index+1)
+	}
 	_, err := io.ReadAll(conn)
 	require.ErrorContains(t, err, "lower the latency")
 }
