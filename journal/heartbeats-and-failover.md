@@ -56,4 +56,4 @@ In virtual time with no clean link (`TestPlaylistsWaitBrieflyForAFailedServer`),
 The slowest sources are those of publishers that try several lost servers, 1 s each. `push` went through its list in order, so a zone that was listed together cost a second per server. It now alternates between the list's halves.
 
 A partition between two sites that both reach the witness makes each accuse the other. The first verdicts take one site out, and a slow member does not campaign.
-With 30 channels that took about 5 s: no violation, sources within 4.5 s, but [viewers stalled](bugs/partition-between-sites-stalls-viewers.md), which is fixed.
+With 30 channels that took about 5 s: no violation, sources within 4.5 s, but [viewers stalled](bugs/partition-between-sites-stalls-viewers.md), which is now rare.

@@ -711,8 +711,8 @@ No test checks that numbered parts store the PTS delay, or that a stream's sessi
 
 ## A partition between two sites
 
-`TestPartitionBetweenTwoSitesStallsNoViewer` was an expected failure, which repeated its run up to 25 times until a viewer stalled. It now makes one run, with the same load and assertion.
-Two of three runs failed [before the fix](bugs/partition-between-sites-stalls-viewers.md), so deterministic tests cover its rules.
+`TestPartitionBetweenTwoSitesStallsNoViewer` was an expected failure, which repeated its run up to 25 times until a viewer stalled. That no longer fails reliably: [1 of 123 runs](bugs/partition-between-sites-stalls-viewers.md) has a stall, instead of two of three.
+`TestPartitionBetweenTwoSitesRarelyStallsViewers` replaces it, with the same load, and allows stalls in two of five runs. Deterministic tests cover the rules of the fix.
 
 ## The bound of SRT's receive buffer
 

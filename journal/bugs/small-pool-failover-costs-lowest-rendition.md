@@ -20,6 +20,6 @@
 | Release 0.4.0 | 0.019 | 0 |
 | Before | 0.004 | 5 |
 | Fixes 2 to 4 | 0.025, 0.021 | 0, 0 |
-| All | 0, 0 | 0, 0 |
+| All | 0, 0, 0, 0.0004 | 0 in each |
 
 The runs shared their cores with others, and did not alternate. Virtual time never showed cause 1. It had gaps in 1 of 16 runs with three failovers each, and in none of 16 with fixes 2 and 3.
