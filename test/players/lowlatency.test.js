@@ -120,6 +120,27 @@ runWatchCases('low latency', {
     }));
   },
 
+  /** A viewer changes its quality at each phase of a segment, while all workers are paused. See journal/bugs/quality-change-freezes-parts.md. */
+  async 'parts-quality-changes'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster(lowLatency);
+    cluster.startPush(await prepareSmallSource({container: 'mpegts'}), cluster.servers);
+    const viewer = await openPage('viewer');
+    await viewer.waitForPlayback(4);
+    const since = getUnixTime();
+    cluster.workers.forEach(({pid}) => sendSignal(pid, 'SIGSTOP'));
+    try {
+      for (let count = 0; count < 20; count++, await sleepSeconds(2.3)) await viewer.selectQuality([middle.name, 'source'][count % 2]);
+    } finally {
+      cluster.workers.forEach(({pid}) => sendSignal(pid, 'SIGCONT'));
+    }
+    const {stallSeconds, stalls} = await viewer.measure(since);
+    const variants = readFileSync(join(cluster.directory, 'viewer.log'), 'utf8').match(/\w+(?=\/b\d+-[\d.]+ts)/g);
+    const switchCount = variants.filter((variant, index) => index > 0 && variant !== variants[index - 1]).length;
+    t.diagnostic(`stalled ${stallSeconds.toFixed(2)} s in ${switchCount} switches, pauses ${stalls}`);
+    assert.ok(stallSeconds < maxInterruptionSeconds, `the page stalled for ${stallSeconds} s`);
+    assert.ok(switchCount >= 2, `the page switched ${switchCount} times`);
+  },
+
   /** Viewers join at each phase of a segment with B-frames, and so some before its first picture. The last sees the end. */
   async 'parts-joins'({cluster, openPage, startFastCluster}) {
     await startFastCluster(lowLatency);

@@ -54,6 +54,8 @@ export class LiveSession extends Stream {
   #endTime;
   /** Media from this position on was not listed when the session began, and has not been loaded. */
   #awaitedPosition;
+  /** The level that is loaded once a segment after sequence has been buffered, or undefined. */
+  #pendingSwitch;
   #progress = {currentTime: -1, time: getTime()};
 
   /** start is the entry that holds position. Without a position, the session follows the broadcaster. */
@@ -126,6 +128,7 @@ export class LiveSession extends Stream {
       if (!this.video.paused && !this.isShifted) this.timeline.addDownload(fragment.sn, position);
       this.#awaitedPosition = position + (part ?? fragment).duration;
     }
+    this.#applyPendingSwitch();
     if (this.isStarting) this.update();
   }
 
@@ -160,6 +163,24 @@ export class LiveSession extends Stream {
     return super.applyQuality({keepsBuffer: this.timeline.partHoldBack > 0 && !this.isShifted, ...options});
   }
 
+  /**
+   * hls.js loads the new level's parts from an earlier keyframe. If they replace the GOP that is being decoded, Chromium
+   * shows nothing from the old buffer's end to the next keyframe. So the switch waits for a segment's first part.
+   */
+  switchLevel(level, keepsBuffer) {
+    this.#pendingSwitch = keepsBuffer && this.timeline.partHoldBack > 0 ? {level, sequence: this.#bufferedSequence} : undefined;
+    if (this.#pendingSwitch) this.#applyPendingSwitch();
+    else super.switchLevel(level, keepsBuffer);
+  }
+
+  #applyPendingSwitch() {
+    // A stalled video does not wait, since its link may be too slow for the rest of the segment.
+    const pending = this.#pendingSwitch, isPlayable = this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+    if (!pending || this.#bufferedSequence <= pending.sequence && isPlayable) return;
+    this.#pendingSwitch = undefined;
+    super.switchLevel(pending.level, true);
+  }
+
   /** Returns false if position is neither buffered nor in this session's playlists. */
   seek(position) {
     const time = position - this.#origin, details = this.hls.latestLevelDetails;
@@ -174,6 +195,7 @@ export class LiveSession extends Stream {
   update() {
     const {video, timeline} = this;
     this.#completeSeek();
+    this.#applyPendingSwitch();
     if (video.paused || video.playbackRate === 0 || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
     const isMediaGone = this.isRefused || timeline !== this.#channel.timeline || this.#getSequence() + 1 < timeline.entries[0].sequence;
     const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || !video.seeking && this.#hasLaterMedia());

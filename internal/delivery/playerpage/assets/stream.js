@@ -40,7 +40,7 @@ export class Stream {
   /** Whether a request has got a status 4xx since the last successful playlist. hls.js may retry it without end. */
   isRefused = false;
 
-  /** Subclasses may override editMultivariant, editMedia and reportError. They call load once they are initialized. */
+  /** Subclasses may override editMultivariant, editMedia, reportError and switchLevel. They call load once they are initialized. */
   constructor(video, preferences, configuration) {
     Object.assign(this, {video, preferences});
     const editText = (text, {type}) => type === 'level' ? this.editMedia(text) : this.#selectVariants(this.editMultivariant(text));
@@ -114,8 +114,12 @@ export class Stream {
    */
   applyQuality({keepsBuffer = false} = {}) {
     if (this.isAudioOnly || this.#findSelectedAudio()) return false;
-    this.hls[keepsBuffer ? 'loadLevel' : 'nextLevel'] = this.#findLevel();
+    this.switchLevel(this.#findLevel(), keepsBuffer);
     return true;
+  }
+
+  switchLevel(level, keepsBuffer) {
+    this.hls[keepsBuffer ? 'loadLevel' : 'nextLevel'] = level;
   }
 
   close() {
