@@ -28,7 +28,6 @@ func (a *archiveCluster) recordBeyondTheHistory() (playlistURL string, rewriteIt
 			item.WrittenAt = time.Now().UnixNano()
 			return true
 		}), id))
-		requireStatusEverywhere(a.Cluster, http.StatusOK, ready.PlaylistURL)
 	}
 }
 
@@ -37,10 +36,25 @@ func TestBanHidesARecentRecordingOfFormatVersion4(t *testing.T) {
 	testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
 		playlistURL, rewriteItem := a.recordBeyondTheHistory()
 		rewriteItem()
+		requireStatusEverywhere(a.Cluster, http.StatusOK, playlistURL)
 		a.setBan(true)
 		a.setBan(false)
 		time.Sleep(2 * time.Second)
 		requireStatusEverywhere(a.Cluster, http.StatusNotFound, playlistURL)
+	})
+}
+
+// The recording was older than the retention at the ban, and is recent at its repetition, as after a raise of the retention.
+func TestRepeatedBanHidesNoFurtherRecordingOfFormatVersion4(t *testing.T) {
+	t.Parallel()
+	testWithArchive(t, Options{}, func(_ *testing.T, a *archiveCluster) {
+		playlistURL, rewriteItem := a.recordBeyondTheHistory()
+		a.setBan(true)
+		rewriteItem()
+		a.setBan(true)
+		a.setBan(false)
+		time.Sleep(2 * time.Second)
+		requireStatusEverywhere(a.Cluster, http.StatusOK, playlistURL)
 	})
 }
 
@@ -52,6 +66,7 @@ func TestStartAppliesAnEarlierBanToARecordingOfFormatVersion4(t *testing.T) {
 		a.setBan(false)
 		time.Sleep(2 * time.Second)
 		rewriteItem()
+		requireStatusEverywhere(a.Cluster, http.StatusOK, playlistURL)
 		restartAllServers(a.Cluster, Crash)
 		time.Sleep(10 * time.Second)
 		requireStatusEverywhere(a.Cluster, http.StatusNotFound, playlistURL)

@@ -20,6 +20,7 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	assignIfSet(&settings.Priority, update.Priority)
 	assignIfSet(&settings.Protected, update.Protected)
 	assignIfSet(&settings.Disabled, update.Disabled)
+	result.IsNewBan = !result.IsCreated && !previous.Disabled && settings.Disabled
 	settings.Features = update.applyTo(settings.Features)
 	if update.StreamKey != nil {
 		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)

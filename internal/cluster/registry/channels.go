@@ -66,6 +66,7 @@ type PutResult struct {
 	Channel   channel.Channel
 	Version   Version
 	IsCreated bool
+	IsNewBan  bool   // The channel was enabled before this call.
 	StreamKey string // Set only if this call set the key.
 }
 

@@ -104,7 +104,9 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	}
 	if update.Disabled != nil && *update.Disabled && !result.IsCreated {
 		var group sync.WaitGroup
-		group.Go(func() { h.withdrawRecentItems(r.Context(), result.Channel) })
+		if result.IsNewBan { // The retention may have risen since an earlier ban.
+			group.Go(func() { h.withdrawRecentItems(r.Context(), result.Channel) })
+		}
 		h.recordBanAsEnd(r.Context(), result.Channel.ID)
 		group.Wait()
 	}
