@@ -14,10 +14,11 @@ One stream was posted to three servers with the default bound of 34.5 s, and its
 | Option | GOPs of 2 s, in 44 or 60 s | GOP of 4 s, in 32 s | GOP of 4 s, in 44 s |
 | --- | --- | --- | --- |
 | Before | 99 and 83 frames twice | Right | 99 frames twice |
-| End a segment that has been open for 12 s at its next keyframe (chosen) | Right | Right | 99 frames twice |
+| End a segment that has been open for 12 s at its next keyframe | Right | Right | 99 frames twice |
 | Also end it inside a GOP after 20 s | Right | No source in the recording's `master.m3u8` | The same |
 
+- **Fix.** The second option, with 15 s. With 12 s, one stall of 13 s already shortened a segment, which `TestStreamRepeatsASegmentThatWasSealedDuringItsStall` refuses.
 - **Cost.** Such a stream has segments of one GOP, and at least 1 s, while it is that slow.
-- **Still open** if no keyframe arrives between 12 s and the bound, and for parts that another program has cut. The rest of a GOP is a Dependent segment, whether it is cut before or after the seal.
+- **Still open** if no keyframe arrives between 15 s and the bound, and for parts that another program has cut. The rest of a GOP is a Dependent segment, whether it is cut before or after the seal.
   That costs a whole recording its source, which is worse than up to 4.5 s twice. A higher bound would only move the case, and hold the shard's objects longer.
 - **Tests.** `TestPartsOfASlowStreamEndTheirSegmentAtTheNextKeyframe`, and the expected failure `TestVerySlowSegmentNeedsNoRepetition`.

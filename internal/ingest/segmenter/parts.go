@@ -28,8 +28,8 @@ const (
 )
 
 // maxOpenTime is the real time after its first part from which a segment ends at a keyframe. The owner seals one that is open
-// for over twice as long, and its saved frames are then sent again. See journal/bugs/sealed-segment-is-repeated.md.
-const maxOpenTime = 12 * time.Second
+// for about twice as long, and its saved frames are then sent again. See journal/bugs/sealed-segment-is-repeated.md.
+const maxOpenTime = 15 * time.Second
 
 // Durations in ticks.
 var (

@@ -238,7 +238,7 @@ func TestPartsOfASlowPassageHaveNoHigherFrameRateThanTheSource(t *testing.T) {
 
 // The owner seals a segment that is open for too long. See journal/bugs/sealed-segment-is-repeated.md.
 func TestPartsOfASlowStreamEndTheirSegmentAtTheNextKeyframe(t *testing.T) {
-	for slowdown, expectedDuration := range map[int]time.Duration{1: 4 * time.Second, 5: 4 * time.Second, 10: 2 * time.Second, 14: 2 * time.Second} {
+	for slowdown, expectedDuration := range map[int]time.Duration{1: 4 * time.Second, 5: 4 * time.Second, 11: 2 * time.Second, 14: 2 * time.Second} {
 		checked := newCheckedSegmenter(t)
 		for index := range int64(12 * 30) {
 			checked.now += time.Duration(slowdown) * time.Second / 30
