@@ -18,6 +18,8 @@ One stream was posted to three servers with the default bound of 34.5 s, and its
 | Also end it inside a GOP after 20 s | Right | No source in the recording's `master.m3u8` | The same |
 
 - **Fix.** The second option, with 15 s. With 12 s, one stall of 13 s already shortened a segment, which `TestStreamRepeatsASegmentThatWasSealedDuringItsStall` refuses.
+  With 15 s, the case of 60 s is right, but that of 44 s is repeated again, because the first part was itself late.
+  Counting 16 s from the segment's first frame made both right in one run. It is the next step, and was not kept only because the tests of whole clusters had not finished with it.
 - **Cost.** Such a stream has segments of one GOP, and at least 1 s, while it is that slow.
 - **Still open** if no keyframe arrives between 15 s and the bound, and for parts that another program has cut. The rest of a GOP is a Dependent segment, whether it is cut before or after the seal.
   That costs a whole recording its source, which is worse than up to 4.5 s twice. A higher bound would only move the case, and hold the shard's objects longer.
