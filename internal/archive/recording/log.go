@@ -228,7 +228,8 @@ func (l *Log) startRecording(c *timeline.Channel, change Change) *Recording {
 	case c.IsOffline() || change.Sequence >= c.GetNextSequence():
 		return nil
 	case len(change.segments) > 0:
-		started.Date, started.FirstRevision = change.segments[0].Date, FindFirstRevision(change.segments[:1])
+		// A window's ID is the revision of its first object, and so covers any preroll.
+		started.Date, started.FirstRevision = change.segments[0].Date, cmp.Or(FindFirstRevision(change.segments[:1]), int64(started.Window))
 	default:
 		started.FirstSequence = max(change.Sequence, getPosition(c).FirstSequence) // The same commit may have trimmed the window.
 		first := c.GetListedEntry(started.FirstSequence, timeline.SourceIndex)

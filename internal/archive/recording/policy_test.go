@@ -36,6 +36,20 @@ func TestFirstRevisionOfARecordingCoversItsPreroll(t *testing.T) {
 	require.LessOrEqual(t, successor.FirstRevision, keyframeRevision)
 }
 
+// A FirstRevision of 0 marks an item of format version 4, which a ban covers by other rules.
+func TestRecordingWhoseLeadNeedsAPrerollHasAFirstRevision(t *testing.T) {
+	o := newOwner(t)
+	o.isRecorded = false
+	o.saveSegment()
+	keyframeRevision := o.timeline.FindFirstRevision(0)
+	o.isDependent = true
+	o.saveSegments(2)
+	lead := []Segment{describeSegment(o.timeline, 1)}
+	started := o.log.startRecording(o.timeline, Change{Kind: changeStartWithHistory, Recording: 1, Sequence: 1, segments: lead})
+	require.Positive(t, started.FirstRevision)
+	require.LessOrEqual(t, started.FirstRevision, keyframeRevision)
+}
+
 func TestFindFirstRevision(t *testing.T) {
 	keyframe, recovery, dependent := Entry{}, Entry{IsDependent: true}, Entry{IsDependent: true, NeedsPreroll: true}
 	for expected, entries := range map[int64][]Entry{

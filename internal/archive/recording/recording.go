@@ -26,7 +26,7 @@ type Recording struct {
 	Broadcast     string // The first one.
 	Date          int64  // Of the first segment, in Unix nanoseconds.
 	FirstSequence int64
-	FirstRevision int64 // Covers the first source and its preroll. It is stored from HistoryVersion on, and may be 0.
+	FirstRevision int64 // Covers the first source and its preroll. It is stored from HistoryVersion on, and 0 in earlier recordings.
 	EndSequence   int64 // Follows the last segment. It is 0 until that is known.
 	Variants      []timeline.Variant
 	Pages         []PageRef
