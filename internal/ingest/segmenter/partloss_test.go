@@ -201,3 +201,17 @@ func TestPartsOfTheLongestGOPsNeedNoDependentSegment(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/join-after-an-incomplete-run.md.
+func TestPartsKeepIncreasingPTSAfterAStreamEndsInsideARunOfBFrames(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the next stream starts at PTS", func(t *testing.T) {
+		video := encodeVideo(t, 60, "-bf 3")
+		for frameCount := 10; frameCount < 40; frameCount++ {
+			checked := newCheckedSegmenter(t)
+			first := checked.sendVideo(t, video[:frameCount])
+			firstPTS := checked.sendVideo(t, video[:9])[len(first)].PTS
+			require.Greater(t, firstPTS, slices.MaxFunc(first, media.ComparePTS).PTS, "the next stream starts at PTS %d after %d frames", firstPTS, frameCount)
+		}
+	})
+}
