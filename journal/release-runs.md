@@ -336,3 +336,42 @@ The baseline's report has no delay per second, so its slowest source is the repo
 | 9904869a | 6.87, 6.84, 7.15 | 881, 1,052, 881 | 0, 0.0002, 0 | 1, 1, 2 |
 
 The median CPU time is 38% lower. The tools' requests differ, and their share in that was not measured.
+
+## Release 0.5.0
+
+All ran on one VM of 32 vCPUs, each on its own cores beside other tests, and on a real disk except where noted. The [speed](speed-runs.md), [churn](endurance.md) and [earlier bugs' scripts](regression-scripts.md) have their own entries.
+After a414e5f5 the product changed only in [one header](bugs/cut-off-refusal-waits-for-the-body.md).
+
+| Suite | Commit | Result |
+| --- | --- | --- |
+| `make test` on two cores, tmpfs | 43d0b771 | Passed in 34 minutes |
+| `make demo` from a fresh clone | 43d0b771 | Shed and recovered, with no missed segment |
+| `.ci/run` | 79d345f8 | **Failed** on [an outdated test of SRT](test-changes.md#the-bound-of-srts-receive-buffer). The later stages passed on 973637c3. |
+| `make test-overload`, 4 cores, tmpfs | d3acf9cb | **The flood failed:** sources stayed 20 s late. Alone, it failed again on 4 cores, where the load tool shares the servers', and passed twice on 8. |
+| The same on 8 cores | a414e5f5 | Passed |
+| `make test-upgrade` | d3acf9cb | **Two tests from 0.3.0 failed** while other work made `fsync` take 0.4 to 1.1 s. |
+| The same | a414e5f5 | **One test from 0.3.0 failed** on [a wrong rule](test-changes.md#a-downgrades-last-server), and passed three times with the new one. All from 0.4.0, 0.3.1 and 0.2.3 passed in both runs. |
+| `make audit` | d3acf9cb | **Failed** on [three outdated rules](test-changes.md#the-audits-outdated-rules). All 22 faults passed. |
+| Its `TestVideo` on 4 cores | 43d0b771 to 050e01c8 | Four passed, and **one failed,** whose message was not kept. Its playlists and frames were right, which leaves the status's count of economy settings as the likely rule. Not traced. |
+| `make test-faults` | d3acf9cb | **Two cases of `TestFailuresOfTheDelegate` failed,** with [four causes](bugs/small-pool-failover-costs-lowest-rendition.md). |
+| The same | 7aa433b2 | Those passed, but **both cases with slow links failed,** with stalls of 1.0 and 2.7 s, and 14 and 12 gaps in 160p30. All other tests passed. |
+| `make test-players`, all files but `players` | 43d0b771 | **`parts-faults` failed** with a stall of 0.504 s, a bug of the watch page that 9aa56625 fixed. |
+| Its file `players` | 320174af, cd8913f4 | The 19 cases with standard latency passed. |
+
+### Slow links of the delegate
+
+These two cases have failed now and then since 0.2. To see whether b98397e0 had made them worse, they ran side by side with and without it. Cells are the clusters that failed.
+
+| Host | Before | With b98397e0 | With only its refusal of old delegations |
+| --- | --- | --- | --- |
+| In the whole suite, at different times | 0 of 2 | 2 of 2 | |
+| 8 clusters on 8 cores, with the other cores busy | 1 of 4, with stalls of 86 s | 3 of 4, with up to 16 s | |
+| 16 clusters on 17 cores, with fewer other tests | | 0 of 8 | 2 of 8 |
+
+The two comparisons point in opposite directions, so the change stays. **The cause is not traced,** and the bug is open.
+
+### The last checked history
+
+A model that wrote no fix recorded 8 histories on a414e5f5: 82 faults, 224,645 playlists, 153,202 reads of objects and 255,173 frames of streams, with two sites, zones, outages and standbys. Its checker found 64 of 65 seeded errors.
+No confirmed data was lost, and no playlist was wrong. Three SRT streams lost their unsaved end, a known issue. It found three bugs that 0.4.0 has too: the header above, and two of [joins](bugs/join-after-an-incomplete-run.md) and [standbys](bugs/recent-standby-ends-playlists.md) in low latency, which are open.
+It did not check audio, real renditions, players, edges, disk faults, overload, verification, backups or upgrades. Its harness stalled for up to 3 s, so its verdicts on time are approximate. It was not repeated after the last fix.

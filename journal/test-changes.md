@@ -718,3 +718,20 @@ No test checks that numbered parts store the PTS delay, or that a stream's sessi
 
 Since 79b34cb8, a connection closes itself once a check finds 95% of the limit, instead of when its reader does. `TestReceiveBufferIsBounded` then waited for packets that it sent afterwards, and failed in 12 of 21 runs on idle cores, and once in CI.
 It now stops at the close, checks the bound after every batch instead of once, and refuses a close below 95%. It passed 272 of 272 runs, 40 of them beside a busy loop.
+
+## A downgrade's last server
+
+`TestUpgradeAfterAClusterCrash` required that every server of the earlier release refuses the new format. With 0.3.0 it failed once: two had refused and exited before the third had read the version, and that one then had no quorum.
+Such a last server now counts if it reports that failed read. No server may be ready, which is new. The checks of the data afterwards are unchanged.
+
+## A second reading of the last changes
+
+A model that wrote none of them compared them by reading.
+
+| Change | Verdict |
+| --- | --- |
+| SRT's receive buffer, the audit's count of frames, restores | Stricter |
+| Earlier bans, the dispatcher's fixtures | As strict |
+| Unread exports | Stricter, but no longer checks that a slot is free within 1 s |
+| A downgrade's last server | Narrowly weaker, because the old rule was wrong |
+| `TestPartitionBetweenTwoSitesRarelyStallsViewers` | **Weaker** than the expected failure that it replaced, and the remaining stall has no test. With 5 runs it would miss a full relapse one time in five, so it now has 10, of which 2 may stall. |

@@ -145,11 +145,18 @@ type cutOffRouter struct {
 func (c cutOffRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	c.Router.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if c.server.refusesPublishers() {
-			httpapi.WriteError(w, http.StatusServiceUnavailable, cluster.ErrCutOff)
+			refuseWhileCutOff(w, r)
 		} else {
 			handler(w, r)
 		}
 	})
+}
+
+func refuseWhileCutOff(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 1 && r.ContentLength < 0 { // net/http would first read 256 KB of the stream.
+		w.Header().Set("Connection", "close")
+	}
+	httpapi.WriteError(w, http.StatusServiceUnavailable, cluster.ErrCutOff)
 }
 
 // isMemberSlow implements etcd.Options.IsSlow. After a partition between two zones, each hears only its own

@@ -186,8 +186,18 @@ func TestUpgradeAfterAClusterCrash(t *testing.T) {
 	// The previous release can neither open the converted data nor harm it.
 	recordRecovery = r.recordFault("", "start of the previous release")
 	r.restartAll(*releaseBinary)
+	hasRefused := func(server *localcluster.Server) bool {
+		return strings.Contains(server.DescribeLog(), r.release.clusterStartError)
+	}
 	for _, server := range servers {
-		r.waitUntil("the previous release refuses the data", func() bool { return strings.Contains(server.DescribeLog(), r.release.clusterStartError) })
+		r.waitUntil("the previous release refuses the data", func() bool {
+			// The others can exit before this one has read the version, which it then cannot do without a quorum.
+			isAlone := !slices.ContainsFunc(servers, func(other *localcluster.Server) bool {
+				return other != server && (other.IsRunning() || !hasRefused(other))
+			})
+			return hasRefused(server) || isAlone && strings.Contains(server.DescribeLog(), "reading the cluster's settings failed")
+		})
+		require.False(t, server.IsReady(t.Context()), server.Name)
 	}
 	r.restartAll(r.currentBinary)
 	require.NoError(t, r.WaitUntilReady(t.Context()))

@@ -113,7 +113,7 @@ func TestLossOfAZoneWithItsWorkersKeepsThePromises(t *testing.T) {
 // had one. See journal/bugs/partition-between-sites-stalls-viewers.md.
 func TestPartitionBetweenTwoSitesRarelyStallsViewers(t *testing.T) {
 	t.Parallel()
-	const runCount, maxStalledRunCount = 5, 2
+	const runCount, maxStalledRunCount = 10, 2
 	stalledRunCount := 0
 	for range runCount {
 		testInZones(t, "aabbw", 40*time.Millisecond, func(_ *testing.T, c *Cluster) {
