@@ -352,6 +352,7 @@ After a414e5f5 the product changed only in [one header](bugs/cut-off-refusal-wai
 | `make test-upgrade` | d3acf9cb | **Two tests from 0.3.0 failed** while other work made `fsync` take 0.4 to 1.1 s. |
 | The same | a414e5f5 | **One test from 0.3.0 failed** on [a wrong rule](test-changes.md#a-downgrades-last-server), and passed three times with the new one. All from 0.4.0, 0.3.1 and 0.2.3 passed in both runs. |
 | `make audit` | d3acf9cb | **Failed** on [three outdated rules](test-changes.md#the-audits-outdated-rules). All 22 faults passed. |
+| The same | a414e5f5 | All 22 faults and `TestVideo` passed. **`TestAPITimeline` failed,** since it did not expect the new field `pts_delay`. It now compares that with ffprobe, and passed alone. |
 | Its `TestVideo` on 4 cores | 43d0b771 to 050e01c8 | Four passed, and **one failed,** whose message was not kept. Its playlists and frames were right, which leaves the status's count of economy settings as the likely rule. Not traced. |
 | `make test-faults` | d3acf9cb | **Two cases of `TestFailuresOfTheDelegate` failed,** with [four causes](bugs/small-pool-failover-costs-lowest-rendition.md). |
 | The same | 7aa433b2 | Those passed, but **both cases with slow links failed,** with stalls of 1.0 and 2.7 s, and 14 and 12 gaps in 160p30. All other tests passed. |

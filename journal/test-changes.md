@@ -735,3 +735,7 @@ A model that wrote none of them compared them by reading.
 | Unread exports | Stricter, but no longer checks that a slot is free within 1 s |
 | A downgrade's last server | Narrowly weaker, because the old rule was wrong |
 | `TestPartitionBetweenTwoSitesRarelyStallsViewers` | **Weaker** than the expected failure that it replaced, and the remaining stall has no test. With 5 runs it would miss a full relapse one time in five, so it now has 10, of which 2 may stall. |
+
+## The audit's ingest state
+
+`TestAPITimeline` compares the whole response, so it now also expects `pts_delay`, with the value that ffprobe reports. No second reader has seen this.

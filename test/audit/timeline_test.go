@@ -13,18 +13,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// encodeSegment returns 4 s of MPEG-TS that starts at offsetSeconds, and the DTS at which ffprobe sees it end.
-func encodeSegment(t *testing.T, offsetSeconds int) (segment []byte, endTicks int64) {
+// encodeSegment returns 4 s of MPEG-TS that starts at offsetSeconds, the DTS at which ffprobe sees it end,
+// and the delay of its first picture, which is constant.
+func encodeSegment(t *testing.T, offsetSeconds int) (segment []byte, endTicks, delayTicks int64) {
 	arguments := fmt.Sprintf("-f lavfi -i color=s=160x90:r=10:d=4 -c:v libx264 -g 40 -output_ts_offset %d -f mpegts -", offsetSeconds)
 	segment, err := exec.Command("ffmpeg", strings.Fields(arguments)...).Output()
 	require.NoError(t, err)
-	probe := exec.Command("ffprobe", strings.Fields("-v error -show_entries packet=dts -of csv=p=0 -")...)
+	probe := exec.Command("ffprobe", strings.Fields("-v error -show_entries packet=pts,dts -of csv=p=0 -")...)
 	probe.Stdin = bytes.NewReader(segment)
 	output, err := probe.Output()
 	require.NoError(t, err)
-	_, err = fmt.Sscanf(string(output), "%d", &endTicks)
+	var pts, dts int64
+	_, err = fmt.Sscanf(string(output), "%d,%d", &pts, &dts)
 	require.NoError(t, err)
-	return segment, endTicks + 4*90_000
+	return segment, dts + 4*90_000, pts - dts
 }
 
 // Every server reports the end of the newest saved segment, also right after its own pause.
@@ -41,7 +43,7 @@ func TestAPITimeline(t *testing.T) {
 	assertError(t, 404, c.sendTo(0, request{url: "/v1/ingest/unknown", token: key}), "timeline of an unknown channel")
 
 	for index, paused := range c.servers {
-		segment, endTicks := encodeSegment(t, 100+4*index)
+		segment, endTicks, delayTicks := encodeSegment(t, 100+4*index)
 		// A server that is not congested accepts a hedged upload.
 		upload := request{method: http.MethodPut, url: fmt.Sprint("/v1/ingest/a/b/", index), token: key, body: segment, headers: map[string]string{"Sparecast-Hedge": "true"}}
 		require.NoError(t, paused.Pause())
@@ -53,7 +55,7 @@ func TestAPITimeline(t *testing.T) {
 				result = getIngestState((index+offset)%3, key)
 				return !isRetryable(result.status)
 			})
-			assert.JSONEq(t, fmt.Sprintf(`{"end_ticks": %d, "video_only": true}`, endTicks), string(result.body))
+			assert.JSONEq(t, fmt.Sprintf(`{"end_ticks": %d, "pts_delay": %d, "video_only": true}`, endTicks, delayTicks), string(result.body))
 			assert.Equal(t, "no-store", result.header.Get("Cache-Control"))
 		}
 		waitUntil(t, 15*time.Second, "the paused server is ready", func() bool { return paused.IsReady(t.Context()) })
