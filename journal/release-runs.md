@@ -358,6 +358,7 @@ After a414e5f5 the product changed only in [one header](bugs/cut-off-refusal-wai
 | The same | 7aa433b2 | Those passed, but **both cases with slow links failed,** with stalls of 1.0 and 2.7 s, and 14 and 12 gaps in 160p30. All other tests passed. |
 | `make test-players`, all files but `players` | 43d0b771 | **`parts-faults` failed** with a stall of 0.504 s, a bug of the watch page that 9aa56625 fixed. |
 | Its file `players` | 320174af, cd8913f4 | The 19 cases with standard latency passed. |
+| Its cases with low latency | c2df0965 | All of `lowlatency` passed. **Two of the four in `players` failed,** [on Shaka's quality and on a second stall of FFmpeg and mpv](bugs/players-on-low-latency-channels.md). Neither is traced. |
 
 ### Slow links of the delegate
 

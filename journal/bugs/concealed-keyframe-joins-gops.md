@@ -15,4 +15,5 @@
 
 - **Cost.** That GOP is predicted from a picture that is one GOP older, in all renditions, so moving areas are wrong until they are coded anew. Each MPEG-TS stream keeps a copy of one IDR picture.
 - **What remains.** A stream is still disconnected if a P picture replaces a keyframe and the next GOP lasts over 10.5 s, and far longer than all earlier ones. The next keyframe's time is unknown when the damaged one is due.
+- **Also open,** as in 0.4.0: losing a keyframe's first packet joins two GOPs, which can hide the source, and disconnects a stream with GOPs of 10 s. An independent test saw it. It has no test and no attempt.
 - **Tests.** `TestDamagedIDRPictureMakesNoGOPLongerThanASegment` and `TestPartsNeedNoDependentSegmentAfterADamagedIDRPicture`. The expected failure `TestDamagedIDRPictureBeforeALongGOPStaysAKeyframe` shows what remains.
